@@ -9,10 +9,21 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 )
 
-// 6f73e8b wrote the fixture: a devnet, a mirror, and the result of 'migrate --prepare-only'.
+// 6f73e8b wrote the fixture.
 func TestMigrationOfTheSecondReleaseResumes(t *testing.T) {
 	t.Parallel()
-	d, _ := extractReleasedDevnet(t, "testdata/second-release-migration.zip")
+	resumeReleasedMigration(t, "testdata/second-release-migration.zip")
+}
+
+// 34a6334 wrote the fixture.
+func TestMigrationOfTheThirdReleaseResumes(t *testing.T) {
+	t.Parallel()
+	resumeReleasedMigration(t, "testdata/third-release-migration.zip")
+}
+
+// resumeReleasedMigration opens a devnet, a mirror, and the result of 'migrate --prepare-only'.
+func resumeReleasedMigration(t *testing.T, archivePath string) {
+	d, _ := extractReleasedDevnet(t, archivePath)
 	values := map[string]string{"greeting": "hello", "large": strings.Repeat("large", 20_000)}
 	d.expectMirrorExport("before", values)
 	cluster, err := devnet.Start(t.Context(), devnet.Options{Directory: d.path, Executable: "tallyrod"})

@@ -2,16 +2,12 @@ package main
 
 import (
 	"archive/zip"
-	"errors"
-	"flag"
 	"fmt"
 	"io/fs"
 	"maps"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -27,8 +23,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-var releasedBinary = flag.String("released-binary", "", "absolute `path` of the previous release's tallyrod, for TestRollingUpgradeFromReleasedBinary")
-
 func (d *testDirectory) waitForLatestRules(genesis *protocol.Genesis) {
 	ledger, err := rpc.NewClient(genesis, rpc.Options{})
 	testutil.RequireNoError(d.T, err)
@@ -41,7 +35,7 @@ func (d *testDirectory) waitForLatestRules(genesis *protocol.Genesis) {
 	}
 }
 
-// extractReleasedDevnet extracts a devnet directory that the first release wrote.
+// extractReleasedDevnet extracts a devnet directory that a release wrote.
 func extractReleasedDevnet(t *testing.T, archivePath string) (*testDirectory, *protocol.Genesis) {
 	d := newTestDirectory(t)
 	archive, err := zip.OpenReader(archivePath)
@@ -124,56 +118,4 @@ func (d *testDirectory) expectMirrorExport(outputName string, expected map[strin
 	if !maps.Equal(actual, expected) {
 		d.Fatalf("export %s has %.20q; expected %.20q", outputName, actual, expected)
 	}
-}
-
-func TestRollingUpgradeFromReleasedBinary(t *testing.T) {
-	if *releasedBinary == "" {
-		t.Skip("requires -released-binary")
-	}
-	d := newTestDirectory(t)
-	executable := d.getPath("installed")
-	testutil.RequireNoError(t, os.Symlink(*releasedBinary, executable))
-	creator := exec.CommandContext(t.Context(), executable, "devnet", "--block-interval", "100ms", "--directory", d.path)
-	testutil.RequireNoError(t, creator.Start())
-	testutil.WaitUntil(t, commandTimeout, "the release has created the devnet", func() bool {
-		_, err := os.Stat(d.getPath(deployment.ClientFileName))
-		return err == nil
-	})
-	testutil.RequireNoError(t, errors.Join(creator.Process.Signal(os.Interrupt), creator.Wait()))
-	cluster, err := devnet.Start(t.Context(), devnet.Options{Directory: d.path, Executable: executable})
-	testutil.RequireNoError(t, err)
-	defer cluster.Stop()
-	runReleased := func(input, arguments string) string {
-		t.Helper()
-		command := exec.CommandContext(t.Context(), *releasedBinary, strings.Fields(arguments)...)
-		command.Dir, command.Stdin, command.Stderr = d.path, strings.NewReader(input), t.Output()
-		output, err := command.Output()
-		testutil.RequireNoError(t, err)
-		return string(output)
-	}
-	const ownerFlags = " --config nodes/owner.yaml"
-	var verdictsBefore string
-	testutil.WaitUntil(t, commandTimeout, "a verdict is final", func() bool {
-		verdictsBefore = runReleased("", "verdicts --all --json"+ownerFlags)
-		return strings.Contains(verdictsBefore, "epoch-0")
-	})
-
-	upgraded, err := exec.LookPath("tallyrod")
-	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, os.Remove(executable))
-	testutil.RequireNoError(t, os.WriteFile(executable, fmt.Appendf(nil, "#!/bin/sh\nexec %s \"$@\"\n", quoteShellWord(upgraded)), 0o700))
-	for _, n := range slices.Concat(cluster.ListNodes(deployment.RoleValidator), cluster.ListNodes(deployment.RoleServer), cluster.ListNodes(deployment.RoleAggregator)) {
-		injectFault(t, cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: []string{n.Name}})
-		runReleased(n.Name, "put key --wait saved --state-directory released"+ownerFlags)
-		d.expectContains(runReleased("", "get key --state-directory released"+ownerFlags), n.Name)
-	}
-	d.waitForLatestRules(cluster.Genesis)
-	testutil.RequireNoError(t, cluster.WriteClientFiles(t.Context()))
-	latest := d.waitForAudit("key")
-	d.expectContains(runReleased("", "status --state-directory released"), "Final verdicts: through epoch")
-	runReleased(runReleased("", "verdicts export "+latest.ID), "verify - --genesis genesis.json")
-	if after := runReleased("", "verdicts --all --json"); !strings.HasPrefix(after, verdictsBefore) || strings.Contains(after, "unverified") {
-		t.Errorf("the verdicts were\n%s\nbefore the upgrade, and are now\n%s", verdictsBefore, after)
-	}
-	testutil.RequireNoError(t, cluster.CheckExits())
 }

@@ -5,10 +5,25 @@ import (
 	"testing"
 )
 
-// 6f73e8b wrote the fixture: a devnet with an edge, a client's state, a mirror, both kinds of export, a verdict file and an attestation file.
+// 6f73e8b wrote the fixture.
 func TestDataOfTheSecondReleaseOpens(t *testing.T) {
 	t.Parallel()
-	d, genesis := extractReleasedDevnet(t, "testdata/second-release-devnet.zip")
+	checkReleasedData(t, "testdata/second-release-devnet.zip")
+}
+
+// 34a6334 wrote the fixture, and stopped before its last two writes were saved.
+func TestDataOfTheThirdReleaseOpens(t *testing.T) {
+	t.Parallel()
+	d := checkReleasedData(t, "testdata/third-release-devnet.zip")
+	for key, value := range map[string]string{"demo/unsaved": "unsaved", "demo/unsaved-large": strings.Repeat("fresh", 20_000)} {
+		d.expectValue(key, value)
+		d.expectContains(d.runCommand("status "+key+" --version 1"), "version 1: saved")
+	}
+}
+
+// checkReleasedData opens a devnet with an edge, a client's state, a mirror, both kinds of export, a verdict file and an attestation file.
+func checkReleasedData(t *testing.T, archivePath string) *testDirectory {
+	d, genesis := extractReleasedDevnet(t, archivePath)
 	largeValue := strings.Repeat("large", 20_000)
 	d.expectMirrorExport("mirrored", map[string]string{"greeting": "hello", "large": largeValue})
 	d.expectContains(d.runCommand("verify proof.json --genesis genesis.json"), "the verdict covers the operation")
@@ -29,4 +44,5 @@ func TestDataOfTheSecondReleaseOpens(t *testing.T) {
 	if actual, _ := d.runWithCode(0, d.runCommand("verdicts export epoch-0"), "verify - --genesis genesis.json"); actual != expectedVerdict {
 		t.Errorf("the verdict after the upgrade is %q; expected %q", actual, expectedVerdict)
 	}
+	return d
 }
