@@ -9,6 +9,7 @@ import (
 
 // InvalidEntry shows an entry that breaks the transition rule.
 type InvalidEntry struct {
+	// Checkpoint may have the signature of a Proposal. It then fails VerifyCheckpoint.
 	Checkpoint Checkpoint `json:"checkpoint"`
 	Index      uint64     `json:"index"`
 	// Previous is the encoded entry at Index-1; empty if Index is 0.
@@ -20,6 +21,11 @@ type InvalidEntry struct {
 	// and Registration if GetRegistrationKey names one.
 	Key          *StateProof `json:"key,omitempty"`
 	Registration *StateProof `json:"registration,omitempty"`
+}
+
+// NewInvalidEntry returns the evidence against the encoded entry at index under proposal, without its proofs.
+func NewInvalidEntry(proposal Proposal, index uint64, entry Bytes) *InvalidEntry {
+	return &InvalidEntry{Checkpoint: Checkpoint{proposal.Head, proposal.Signature}, Index: index, Entry: entry}
 }
 
 // Code implements wire.Message.
@@ -83,7 +89,7 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 
 // verifyPosition checks that both entries are under the checkpoint and returns the state root before Entry.
 func (e *InvalidEntry) verifyPosition(log *Log) (Hash, error) {
-	if err := log.VerifyCheckpoint(e.Checkpoint); err != nil {
+	if err := log.VerifyProposal(e.Checkpoint.AsProposal()); err != nil {
 		return Hash{}, err
 	}
 	proven, err := e.Proof.Verify(e.Checkpoint.TreeHead)

@@ -113,6 +113,9 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	if !a.HasRulesVersion(3) && evidence.NeedsBindings() {
 		return errors.New("evidence with a write nonce needs rules version 3")
 	}
+	if !a.HasRulesVersion(4) && a.log.NeedsProposals(evidence) {
+		return errors.New("evidence without a signed checkpoint needs rules version 4")
+	}
 	if err := a.log.VerifyEvidence(evidence); err != nil {
 		return err
 	}

@@ -288,3 +288,13 @@ func Union(c *Codec, variants ...Variant) {
 		variants[tag-1].code(c)
 	}
 }
+
+// Trailing codes an optional message at the end of the input. A nil one takes no bytes.
+func Trailing[T any, P Pointer[T]](c *Codec, value **T) {
+	if c.decoding && len(c.data) > 0 {
+		*value = new(T)
+	}
+	if *value != nil {
+		P(*value).Code(c)
+	}
+}

@@ -94,6 +94,16 @@ func listEvidence() []namedEvidence {
 			appendTick(branch)
 		})},
 	}
+	propose := func(checkpoint *protocol.Checkpoint) {
+		checkpoint.Signature = log.SignProposal(checkpoint.TreeHead, protocoltest.NewKey("server")).Signature
+	}
+	proposedInvalid, proposedValid := buildWriteEvidence(log, unsigned), buildLastEntryEvidence(log, "", appendTick)
+	conflict := &protocol.Equivocation{Smaller: observations[1].Checkpoint, Larger: observations[3].Checkpoint}
+	propose(&proposedInvalid.InvalidEntry.Checkpoint)
+	propose(&proposedValid.InvalidEntry.Checkpoint)
+	propose(&conflict.Larger)
+	evidence = append(evidence, namedEvidence{"invalid entry under a proposal", proposedInvalid}, namedEvidence{"valid entry under a proposal", proposedValid},
+		namedEvidence{"conflict with a proposal", &protocol.Evidence{Equivocation: conflict}})
 	for _, key := range []string{"acme/key", "acme/a", "acme/b", "acme/c", "acme/d"} {
 		evidence = append(evidence, namedEvidence{"valid write of " + key, buildWriteEvidence(log, log.NewWrite("acme", key, nil))})
 	}

@@ -74,7 +74,7 @@ async function verifyEquivocation(log: Log, { smaller, larger, proof, served, cu
 
 async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>): Promise<void> {
   const { checkpoint, index, previous } = evidence;
-  await log.verifyCheckpoint(checkpoint);
+  await log.verifyProposal(checkpoint);
   const proven = new ProvenRanges(evidence.proof, checkpoint);
   proven.checkLeaf(index, hashHex(Prefix.logLeaf, evidence.entry));
   if (index > 0) proven.checkLeaf(index - 1, hashHex(Prefix.logLeaf, previous));

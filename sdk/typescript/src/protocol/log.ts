@@ -90,6 +90,13 @@ export class Log {
     );
   }
 
+  /** Throws unless the server has signed `head` as a proposal or as a checkpoint. A proposal is no view. */
+  async verifyProposal(head: Checkpoint): Promise<void> {
+    const statement = buildStatement("log-proposal", this.id, encode(TreeHead, head));
+    const isProposal = head.size > 0 && head.size <= MAX_TREE_SIZE && (await verifySignature(this.descriptor.serverKey, statement, head.signature));
+    if (!isProposal) await this.verifyCheckpoint(head);
+  }
+
   /** Returns the bytes that the signer of `write` signs. They are the same in every log of the directory. */
   buildWriteStatement(write: UnsignedWrite): Uint8Array {
     return buildStatement("write", this.directoryId, encode(UnsignedWrite, write));

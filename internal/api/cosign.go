@@ -1,0 +1,96 @@
+package api
+
+import (
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// RouteCosign is a route of an aggregator of group 0.
+const RouteCosign = "/v1/cosign" // CosignRequest, CosignResponse
+
+// PageRequest is a request of protocol.RouteEntries. Without AcceptsProposal it has the encoding of its EntriesRequest.
+type PageRequest struct {
+	protocol.EntriesRequest
+	// AcceptsProposal asks for a Page, which may have entries beyond the node's checkpoint.
+	AcceptsProposal bool
+}
+
+// Code implements wire.Message.
+func (r *PageRequest) Code(c *wire.Codec) {
+	const withValues, acceptsProposal = 1, 2
+	flags := 0
+	if r.WithValues {
+		flags |= withValues
+	}
+	if r.AcceptsProposal {
+		flags |= acceptsProposal
+	}
+	c.Uint(&r.Start)
+	if flags = c.Count(flags, withValues|acceptsProposal); c.Decoding() {
+		r.WithValues, r.AcceptsProposal = flags&withValues != 0, flags&acceptsProposal != 0
+	}
+}
+
+// Page has consecutive entries under Proposal, or under Checkpoint if that is nil. Beside a Proposal, Checkpoint is the
+// sender's latest, or zero. Every EntriesResponse decodes as a Page, so a Page must be the last field of a message.
+type Page struct {
+	protocol.EntriesResponse
+	Proposal *protocol.Proposal
+}
+
+// Code implements wire.Message.
+func (p *Page) Code(c *wire.Codec) {
+	p.EntriesResponse.Code(c)
+	wire.Trailing(c, &p.Proposal)
+}
+
+// GetProposal returns the signed head that the page's proof is under.
+func (p *Page) GetProposal() protocol.Proposal {
+	if p.Proposal != nil {
+		return *p.Proposal
+	}
+	return p.Checkpoint.AsProposal()
+}
+
+// CosignRequest streams the log to an aggregator and asks for its cosignature.
+type CosignRequest struct {
+	// MinimumSize makes the aggregator wait up to protocol.MaxConfirmationHold for a cosigned head of at least this size.
+	MinimumSize uint64
+	// WithEvidence asks for CosignResponse.Evidence.
+	WithEvidence bool
+	// Start is the index of the first entry of Page.
+	Start uint64
+	// Page may be nil. One without entries carries only its checkpoint.
+	Page *Page
+}
+
+// Code implements wire.Message.
+func (r *CosignRequest) Code(c *wire.Codec) {
+	c.Uint(&r.MinimumSize)
+	c.Bool(&r.WithEvidence)
+	c.Uint(&r.Start)
+	wire.Optional(c, &r.Page)
+}
+
+// CosignResponse answers a CosignRequest. The server paces its writes by the sizes, which are unsigned.
+type CosignResponse struct {
+	// ReplayedSize is the size of the aggregator's replayed log.
+	ReplayedSize uint64
+	// ValuesSize is the log size up to which the aggregator has received the values.
+	ValuesSize uint64
+	// Checkpoint is the latest of the aggregator's log, or zero.
+	Checkpoint protocol.Checkpoint
+	// Cosignature is the aggregator's latest, also during a suspension, or nil.
+	Cosignature *protocol.Cosignature
+	// Evidence is the aggregator's evidence against the log, or nil.
+	Evidence *protocol.Evidence
+}
+
+// Code implements wire.Message.
+func (r *CosignResponse) Code(c *wire.Codec) {
+	c.Uint(&r.ReplayedSize)
+	c.Uint(&r.ValuesSize)
+	r.Checkpoint.Code(c)
+	wire.Optional(c, &r.Cosignature)
+	wire.Optional(c, &r.Evidence)
+}
