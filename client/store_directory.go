@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,12 +18,13 @@ import (
 	bbolterrors "go.etcd.io/bbolt/errors"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 const (
 	stateFileName = "state.db"
-	// lockAttemptTimeout is how often the wait for the file lock checks its context.
-	lockAttemptTimeout = 200 * time.Millisecond
+	// lockRetryInterval is the delay between attempts to lock the store, and the timeout of bbolt's own attempt.
+	lockRetryInterval = 50 * time.Millisecond
 	// largeValueBytes is the size from which a value has a nested bucket to itself.
 	// bbolt rewrites a whole leaf for any change, so a neighbor's commit would copy the value.
 	largeValueBytes = 16 << 10
@@ -31,45 +33,51 @@ const (
 var stateBucket, largeValueKey = []byte("state"), []byte("value")
 
 // DirectoryStore is a Store in one bbolt file that only its owner can read. A
-// file lock gives it to one process at a time, and every commit is synced.
+// file lock gives it to one client at a time, and every commit is synced.
 type DirectoryStore struct {
-	path     string
+	path string
+	// lock belongs to its descriptor. On Android, bbolt's own lock belongs to the process, so it admits a second open.
+	lock     *flock.Flock
 	database *bbolt.DB
 }
 
-// OpenDirectoryStore opens or creates the store in directory. While another process has
+// OpenDirectoryStore opens or creates the store in directory. While this or another process has
 // it open, it waits until ctx ends. It fails with ErrStateCorrupt if the file is damaged.
 func OpenDirectoryStore(ctx context.Context, directory string) (*DirectoryStore, error) {
-	s := &DirectoryStore{path: filepath.Join(directory, stateFileName)}
-	if err := s.createIfAbsent(ctx); err != nil {
+	if err := durable.MakeDirectory(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("state directory %s: %w", directory, err)
 	}
+	path := filepath.Join(directory, stateFileName)
+	s := &DirectoryStore{path: path, lock: flock.New(path + ".lock")}
 	for {
-		switch err := s.guardAccess(s.openDatabase); {
+		switch err := s.tryOpen(); {
 		case err == nil:
 			return s, nil
 		case !errors.Is(err, bbolterrors.ErrTimeout):
 			return nil, err
-		case ctx.Err() != nil:
+		case wait.Sleep(ctx, lockRetryInterval) != nil:
 			return nil, fmt.Errorf("state directory %s is in use by another client: %w", directory, ctx.Err())
 		}
 	}
 }
 
+// tryOpen fails with bbolt's ErrTimeout if the store is in use. A client of an earlier release holds only bbolt's lock.
+func (s *DirectoryStore) tryOpen() error {
+	if isLocked, err := s.lock.TryLock(); !isLocked {
+		return cmp.Or(err, bbolterrors.ErrTimeout)
+	}
+	err := s.guardAccess(s.createIfAbsent)
+	if err == nil {
+		err = s.guardAccess(s.openDatabase)
+	}
+	if err != nil {
+		_ = s.lock.Close() // The caller needs the cause of the failure.
+	}
+	return err
+}
+
 // createIfAbsent renames an initialized database into place, so an empty state file is always a truncated one.
-// A lock file excludes other creators, because Android forbids the hard link that would do so.
-func (s *DirectoryStore) createIfAbsent(ctx context.Context) error {
-	if _, err := os.Stat(s.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := durable.MakeDirectory(filepath.Dir(s.path), 0o700); err != nil {
-		return err
-	}
-	lock := flock.New(s.path + ".lock")
-	if _, err := lock.TryLockContext(ctx, lockAttemptTimeout); err != nil {
-		return err
-	}
-	defer lock.Close()
+func (s *DirectoryStore) createIfAbsent() error {
 	if _, err := os.Stat(s.path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -93,13 +101,13 @@ func (s *DirectoryStore) openDatabase() error {
 		}
 	}
 	if err == nil {
-		s.database, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, FreelistType: bbolt.FreelistMapType})
+		s.database, err = bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockRetryInterval, FreelistType: bbolt.FreelistMapType})
 	}
 	return err
 }
 
 func (s *DirectoryStore) checkReadOnly(loadsFreelist bool) error {
-	reader, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockAttemptTimeout, ReadOnly: true, PreLoadFreelist: loadsFreelist})
+	reader, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockRetryInterval, ReadOnly: true, PreLoadFreelist: loadsFreelist})
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError || errors.Is(err, bbolterrors.ErrTimeout) {
 		return err
 	} else if err != nil {
@@ -153,7 +161,7 @@ func (s *DirectoryStore) runTransaction(run func(func(*bbolt.Tx) error) error, b
 }
 
 // Close releases the file and its lock.
-func (s *DirectoryStore) Close() error { return s.database.Close() }
+func (s *DirectoryStore) Close() error { return errors.Join(s.database.Close(), s.lock.Close()) }
 
 // Get implements Store.
 func (s *DirectoryStore) Get(key string) (value []byte, err error) {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -73,4 +74,17 @@ func TestDamagedStateFileIsAnErrorThatNamesIt(t *testing.T) {
 	defer store.Close()
 	testutil.RequireNoError(t, os.Truncate(filepath.Join(directory, "state.db"), int64(2*pageSize)))
 	expectError(t, getError(store.Get("0")), client.ErrStateCorrupt)
+}
+
+// A copy of the state file is free of bbolt's lock, as the file itself is within one Android process.
+func TestDirectoryStoreIsExclusiveWithoutTheDatabaseLock(t *testing.T) {
+	directory := t.TempDir()
+	path, store := filepath.Join(directory, "state.db"), must(client.OpenDirectoryStore(t.Context(), directory))
+	testutil.RequireNoError(t, os.WriteFile(path+".copy", must(os.ReadFile(path)), 0o600))
+	testutil.RequireNoError(t, os.Rename(path+".copy", path))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	expectErrorText(t, getError(client.OpenDirectoryStore(ctx, directory)), "in use by another client")
+	testutil.RequireNoError(t, store.Close())
+	testutil.RequireNoError(t, must(client.OpenDirectoryStore(ctx, directory)).Close())
 }
