@@ -24,16 +24,15 @@ func (f *fixture) replaceLostVersion() *client.Client {
 	return f.newClient(options)
 }
 
-// operationLimitContext is canceled for each request that starts after client has confirmed lastOperation.
-type operationLimitContext struct {
+// singleRequestContext is canceled when the second request of a call starts. Each request asks once for the deadline.
+type singleRequestContext struct {
 	context.Context
-	cancel        context.CancelFunc
-	client        *client.Client
-	lastOperation uint64
+	cancel       context.CancelFunc
+	requestCount int
 }
 
-func (c operationLimitContext) Deadline() (time.Time, bool) {
-	if c.client.GetConfirmedOperation() >= c.lastOperation {
+func (c *singleRequestContext) Deadline() (time.Time, bool) {
+	if c.requestCount++; c.requestCount > 1 {
 		c.cancel()
 	}
 	return c.Context.Deadline()
@@ -47,9 +46,11 @@ func TestFailedGetManyMakesNoVersionUnchanged(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
-	_, err := c.GetMany(operationLimitContext{ctx, cancel, c, c.GetConfirmedOperation() + protocol.MaxRequestKeys}, queries)
+	_, err := c.GetMany(&singleRequestContext{Context: ctx, cancel: cancel}, queries)
 	expectError(t, err, client.ErrUnavailable)
-	expectEqual(t, "value", string(must(c.GetMany(f.ctx, queries))[0].Value), "replacement")
+	item := must(c.GetMany(f.ctx, queries))[0]
+	expectEqual(t, "value", string(item.Value), "replacement")
+	expectEqual(t, "the failed call has read the key", item.Operation > protocol.MaxRequestKeys, true)
 }
 
 func TestLostVersionIsUnchangedForNoSecondCache(t *testing.T) {
