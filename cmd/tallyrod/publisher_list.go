@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -97,6 +98,15 @@ func removeAlignmentTabs(rows []tableRow) {
 	}
 }
 
+// checkSingleColumn refuses a header in which several columns match pattern.
+func checkSingleColumn(header tableRow, pattern *regexp.Regexp, fieldName string) error {
+	matches := slices.DeleteFunc(slices.Clone(header.fields), func(field string) bool { return !pattern.MatchString(field) })
+	if len(matches) > 1 {
+		return fmt.Errorf("line %d: columns %q and %q could both be the publisher's %s; rename or remove one", header.lineNumber, matches[0], matches[1], fieldName)
+	}
+	return nil
+}
+
 // parsePublisherList reads rows of NAME and PUBLIC_KEY. A header row may put them in any two columns.
 func parsePublisherList(input io.Reader) (registrations []client.Mutation, err error) {
 	rows, err := readPublisherRows(input)
@@ -108,6 +118,9 @@ func parsePublisherList(input io.Reader) (registrations []client.Mutation, err e
 	header := rows[0].fields
 	nameColumn, keyColumn, columnCount := slices.IndexFunc(header, nameHeaderPattern.MatchString), slices.IndexFunc(header, keyHeaderPattern.MatchString), len(header)
 	if nameColumn >= 0 && keyColumn >= 0 {
+		if err := cmp.Or(checkSingleColumn(rows[0], nameHeaderPattern, "name"), checkSingleColumn(rows[0], keyHeaderPattern, "public key")); err != nil {
+			return nil, err
+		}
 		rows = rows[1:]
 	} else {
 		nameColumn, keyColumn, columnCount = 0, 1, 2

@@ -46,15 +46,17 @@ func TestPublisherListAsPeopleSaveIt(t *testing.T) {
 
 func TestPublisherListNamesItsBadLine(t *testing.T) {
 	for text, expected := range map[string]string{
-		"alice,KEY1\nalice,KEY2\n":     `line 2: publisher "alice" has another key on line 1`,
-		"alice,12ab\nbob,KEY2\n":       `line 1: PUBLIC_KEY "12ab"`,
-		"name,key\nalice,KEY1\nbob,":   "line 3 has 1 fields",
-		"alice,KEY1\n,KEY2\n":          "line 2:",
-		"alice,KEY1\nzo\xeb,KEY2\n":    "line 2:",
-		"\n":                           "the file is empty",
-		"name\tkey\t\nalice\t\tKEY1\n": "line 2 has 3 fields",
-		"\tname\tkey\nweb\t\tKEY1\n":   "line 2:",
-		"alice KEY1 KEY2\n":            "line 1 has 3 fields",
+		"alice,KEY1\nalice,KEY2\n":         `line 2: publisher "alice" has another key on line 1`,
+		"alice,12ab\nbob,KEY2\n":           `line 1: PUBLIC_KEY "12ab"`,
+		"name,key\nalice,KEY1\nbob,":       "line 3 has 1 fields",
+		"alice,KEY1\n,KEY2\n":              "line 2:",
+		"alice,KEY1\nzo\xeb,KEY2\n":        "line 2:",
+		"\n":                               "the file is empty",
+		"name\tkey\t\nalice\t\tKEY1\n":     "line 2 has 3 fields",
+		"\tname\tkey\nweb\t\tKEY1\n":       "line 2:",
+		"Name,Publisher,Key\njo,acme,KEY1": `line 1: columns "Name" and "Publisher" could both be`,
+		"name,key,pubkey\njo,KEY1,KEY2":    `line 1: columns "key" and "pubkey" could both be`,
+		"alice KEY1 KEY2\n":                "line 1 has 3 fields",
 	} {
 		if _, err := parsePublisherList(strings.NewReader(publisherKeyReplacer.Replace(text))); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gives error %v; expected %q", text, err, expected)

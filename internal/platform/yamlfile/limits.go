@@ -18,24 +18,24 @@ const (
 	maxDepth = 32
 )
 
-// checkLimits refuses content that would take the decoder far more memory than its size.
-func checkLimits(content []byte) error {
+// parseWithinLimits refuses content that would take the decoder far more memory than its size.
+func parseWithinLimits(content string) (*ast.File, error) {
 	if len(content) > maxBytes {
-		return fmt.Errorf("file has %d bytes; the limit is %d", len(content), maxBytes)
+		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(content), maxBytes)
 	}
-	tokens := lexer.Tokenize(string(content))
+	tokens := lexer.Tokenize(content)
 	if err := checkDepth(tokens); err != nil {
-		return err
+		return nil, err
 	}
 	file, err := parser.Parse(tokens, 0)
 	if err != nil {
-		return errors.New(yaml.FormatError(err, false, false))
+		return nil, errors.New(yaml.FormatError(err, false, false))
 	}
 	counter := &expansionCounter{anchorBytes: map[string]int{}}
 	for _, document := range file.Docs {
 		ast.Walk(counter, document.Body)
 	}
-	return counter.err
+	return file, counter.err
 }
 
 func checkDepth(tokens token.Tokens) error {

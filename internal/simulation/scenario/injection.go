@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -93,17 +94,20 @@ type Range struct{ Min, Max int }
 
 // UnmarshalYAML implements yaml.InterfaceUnmarshaler.
 func (r *Range) UnmarshalYAML(decode func(any) error) error {
-	if decode(&r.Min) == nil {
-		r.Max = r.Min
-		return nil
+	var value any // yamlfile passes each scalar as text.
+	if err := decode(&value); err != nil {
+		return err
 	}
-	var bounds []int
-	if err := decode(&bounds); err != nil || len(bounds) != 2 || bounds[0] > bounds[1] {
-		var value any
-		_ = decode(&value) // only for the message
+	bounds, _ := value.([]any)
+	if len(bounds) != 2 {
+		bounds = []any{value, value}
+	}
+	lower, lowerErr := strconv.Atoi(fmt.Sprint(bounds[0]))
+	upper, upperErr := strconv.Atoi(fmt.Sprint(bounds[1]))
+	if lowerErr != nil || upperErr != nil || lower > upper {
 		return fmt.Errorf("depth is %v; expected an integer or a range such as [3, 6]", value)
 	}
-	*r = Range{bounds[0], bounds[1]}
+	*r = Range{lower, upper}
 	return nil
 }
 
