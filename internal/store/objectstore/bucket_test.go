@@ -41,6 +41,9 @@ func TestOnlyAnS3ErrorDocumentMeansMissing(t *testing.T) {
 			writer.WriteHeader(http.StatusNotFound)
 			_, _ = io.WriteString(writer, body)
 		}))
+		if isShared, err := newTestBucket(t, server.URL).NewValues(t.Context(), nil).IsShared(protocol.Hash{}); isShared || (err == nil) != isMissing {
+			t.Errorf("body %q gives IsShared %t, error %v; expected a missing object: %t", body, isShared, err, isMissing)
+		}
 		_, err := newTestBucket(t, server.URL).download(t.Context(), makeValueObject(protocol.Hash{}))
 		if server.Close(); err == nil || errors.Is(err, errMissing) != isMissing {
 			t.Errorf("body %q gives error %v; expected a missing object: %t", body, err, isMissing)

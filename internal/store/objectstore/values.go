@@ -81,17 +81,24 @@ func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobSto
 
 // IsShared implements values.SharedBlobStore.
 func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
-	if _, wasCorrupt := v.corruptHashes.Load(hash); wasCorrupt {
-		_, err := v.downloadToCache(hash)
-		if errors.Is(err, ErrLostValue) {
-			return false, nil
+	if _, wasCorrupt := v.corruptHashes.Load(hash); !wasCorrupt {
+		if exists, err := v.probeObject(hash); exists || err != nil {
+			return exists, err
 		}
-		return err == nil, err
 	}
+	_, err := v.downloadToCache(hash)
+	if errors.Is(err, ErrLostValue) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// probeObject sends a HEAD request. Its 404 has no error document, so it may be a proxy's and proves no absence.
+func (v *Values) probeObject(hash protocol.Hash) (exists bool, err error) {
 	ctx, progress := watchProgress(v.ctx)
 	defer progress.stop()
 	target := makeValueObject(hash)
-	_, err := v.bucket.client.StatObject(ctx, v.bucket.name, path.Join(v.bucket.prefix, target.name), minio.StatObjectOptions{})
+	_, err = v.bucket.client.StatObject(ctx, v.bucket.name, path.Join(v.bucket.prefix, target.name), minio.StatObjectOptions{})
 	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 		return false, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
 	}
