@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -14,13 +15,12 @@ func chooseLoopbackHost() string {
 	return fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
 }
 
+// readCPUSeconds reads the clock of clock_getcpuclockid(3). Unlike /proc, that needs no descriptor, of which the load may leave none.
 func readCPUSeconds(pid int) (float64, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	stat, err := process.Stat()
-	return stat.CPUTime(), err
+	const schedulerClock = 2 // CPUCLOCK_SCHED
+	var cpuTime unix.Timespec
+	err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpuTime)
+	return time.Duration(cpuTime.Nano()).Seconds(), err
 }
 
 // isProcessStopped reports whether every thread has stopped, so that no write is in progress.
