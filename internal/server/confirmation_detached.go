@@ -19,7 +19,7 @@ type detachedKey struct {
 	quorum *protocol.Cosignature
 }
 
-// detachedConfirmer serves protocol.RouteConfirmation.
+// detachedConfirmer serves protocol.RouteConfirmation. The metrics omit its calls, which are no operations and include monitors' probes.
 type detachedConfirmer struct {
 	replica *replica
 	answers *lru.Cache[detachedKey, []byte]
@@ -37,7 +37,6 @@ func (r *replica) newConfirmationHandler() inbound.Handler {
 		}
 		if cosignatures := r.confirmer.getCosignatures(view.Size); cosignatures != nil {
 			if encoded, found := answers.Peek(detachedKey{view, &cosignatures[0]}); found {
-				r.metrics.confirmed.Inc()
 				call.Respond(encoded)
 				return
 			}
@@ -59,10 +58,8 @@ func (d *detachedConfirmer) answerConfirmation(ctx context.Context, view *protoc
 		return nil, ctx.Err()
 	case cosignatures := <-released:
 		if cosignatures == nil {
-			r.metrics.unconfirmed.Inc()
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "no quorum of aggregators has cosigned size %d", view.Size)
 		}
-		r.metrics.confirmed.Inc()
 		confirmation, err := protocol.NewDetachedConfirmation(view.Size, cosignatures, r.store.ReadNode)
 		if err == nil {
 			d.answers.Add(detachedKey{*view, &cosignatures[0]}, wire.Encode(confirmation))

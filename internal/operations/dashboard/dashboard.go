@@ -1,6 +1,6 @@
 // Package dashboard serves a live web page about one ledger and its directory.
-// It retains a fixed window of verdicts, blocks and load samples, so neither its
-// memory nor its requests grow with history.
+// It retains a fixed window of verdicts, blocks and load samples, and one summary of
+// each log. It reads the whole history once, and only if there has been a migration.
 package dashboard
 
 import (
@@ -77,7 +77,7 @@ func Serve(ctx context.Context, server *webserver.Server, options Options) error
 	d.transactions, _ = lru.New[protocol.Hash, []transaction](4 * chainHeights) // The only error is a size below 1.
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return ledger.Follow(groupContext, d.addUpdate) })
-	group.Go(func() error { return d.records.followVerdicts(groupContext) })
+	group.Go(func() error { return d.followRecords(groupContext) })
 	group.Go(func() error { return d.followConvictions(groupContext) })
 	group.Go(func() error {
 		return d.observeNodes(groupContext, diagnosis.Observer{Genesis: genesis, Ledger: ledger, EndpointOverrides: options.EndpointOverrides})
@@ -110,6 +110,25 @@ func (d *dashboard) addUpdate(update rpc.Update) {
 		close(d.firstUpdate)
 	}
 	d.state.audit, d.state.tipHash, d.state.ledgerWrites, d.state.updateTime = audit, update.Tip.Hash, update.Final.Header.TotalWrites, time.Now()
+}
+
+func (d *dashboard) followRecords(ctx context.Context) error {
+	firstIndex, err := d.records.reader.WaitForRecent(ctx, maxVerdicts+maxConvictions)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return d.records.followVerdicts(ctx, firstIndex) })
+	group.Go(func() error {
+		if err := wait.Until(ctx, convictionPollInterval, func() (hasMigrated bool, _ error) {
+			audit := d.getState().audit
+			return audit != nil && audit.Final.Descriptor().Generation > 0, nil
+		}); err != nil {
+			return err
+		}
+		return d.records.logs.loadEarlierEntries(ctx, d.records.reader, firstIndex)
+	})
+	return group.Wait()
 }
 
 func (d *dashboard) followConvictions(ctx context.Context) error {

@@ -21,9 +21,10 @@ const (
 
 // loadSample is the load during one sampleInterval, as the servers report it.
 type loadSample struct {
-	ReadsPerSecond        float64 `json:"reads_per_second"`
-	WritesPerSecond       float64 `json:"writes_per_second"`
-	LedgerWritesPerSecond float64 `json:"ledger_writes_per_second"`
+	ReadsPerSecond  float64 `json:"reads_per_second"`
+	WritesPerSecond float64 `json:"writes_per_second"`
+	// LedgerWritesPerSecond is nil unless the validators were reachable at both ends of the interval.
+	LedgerWritesPerSecond *float64 `json:"ledger_writes_per_second"`
 	// ConfirmedPerSecond and UnconfirmedPerSecond count the responses to calls that asked for a confirmation.
 	ConfirmedPerSecond   float64 `json:"confirmed_per_second"`
 	UnconfirmedPerSecond float64 `json:"unconfirmed_per_second"`
@@ -47,17 +48,25 @@ func (d *dashboard) observeNodes(ctx context.Context, observer diagnosis.Observe
 	return wait.Until(ctx, sampleInterval, func() (bool, error) {
 		current, now := d.getState(), time.Now()
 		current.observation = observer.Observe(ctx, current.audit)
+		current.diagnosis = diagnosis.Diagnose(current.observation)
 		d.mutex.Lock()
 		defer d.mutex.Unlock()
-		d.state.observation, d.state.diagnosis = current.observation, diagnosis.Diagnose(current.observation)
+		d.state.observation, d.state.diagnosis = current.observation, current.diagnosis
 		if seconds := now.Sub(previousTime).Seconds(); previous.audit != nil {
 			sample := computeSample(previous.observation.Servers, current.observation.Servers, seconds)
-			sample.LedgerWritesPerSecond = float64(current.ledgerWrites-previous.ledgerWrites) / seconds
+			sample.LedgerWritesPerSecond = computeLedgerRate(&previous, &current, seconds)
 			d.state.samples = appendBounded(d.state.samples, sample, maxSamples)
 		}
 		previous, previousTime = current, now
 		return false, nil
 	})
+}
+
+func computeLedgerRate(previous, current *state, seconds float64) *float64 {
+	if !previous.diagnosis.IsLedgerReachable() || !current.diagnosis.IsLedgerReachable() {
+		return nil
+	}
+	return new(float64(current.ledgerWrites-previous.ledgerWrites) / seconds)
 }
 
 // computeSample leaves out the rates of a server that has restarted or lacks one of the two readings.

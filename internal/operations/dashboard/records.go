@@ -44,6 +44,7 @@ type recordStore struct {
 	genesis *protocol.Genesis
 	reader  *verdicts.Reader
 	cache   *lru.Cache[string, record]
+	logs    logIndex
 
 	mutex          sync.Mutex
 	recentVerdicts []record
@@ -52,7 +53,7 @@ type recordStore struct {
 
 func newRecordStore(genesis *protocol.Genesis, reader *verdicts.Reader) *recordStore {
 	cache, _ := lru.New[string, record](maxCachedRecords) // The only error is a size below 1.
-	return &recordStore{genesis: genesis, reader: reader, cache: cache}
+	return &recordStore{genesis: genesis, reader: reader, cache: cache, logs: logIndex{genesis: genesis, summaries: map[protocol.Hash]logSummary{}}}
 }
 
 func (s *recordStore) getLists() (recentVerdicts []record, convictions convictionList) {
@@ -61,13 +62,9 @@ func (s *recordStore) getLists() (recentVerdicts []record, convictions convictio
 	return s.recentVerdicts, s.convictions
 }
 
-func (s *recordStore) followVerdicts(ctx context.Context) error {
-	firstIndex, err := s.reader.WaitForRecent(ctx, maxVerdicts+maxConvictions)
-	if err != nil {
-		return err
-	}
+func (s *recordStore) followVerdicts(ctx context.Context, firstIndex uint64) error {
 	return s.reader.Follow(ctx, firstIndex, func(entry *verdicts.Entry) error {
-		if entry.Verdict != nil {
+		if s.logs.addEntry(entry); entry.Verdict != nil {
 			file, _ := s.reader.BuildFile(ctx, entry) // a download tries again
 			s.mutex.Lock()
 			defer s.mutex.Unlock()

@@ -43,6 +43,9 @@ type snapshot struct {
 	HasNoConsistent bool          `json:"has_no_consistent"`
 	Chain           chain         `json:"chain"`
 	Load            []loadSample  `json:"load"`
+	// Logs lists each log that has a record, after the first migration. It is incomplete while IsLoadingLogs.
+	Logs          []logSummary `json:"logs,omitempty"`
+	IsLoadingLogs bool         `json:"loading_logs,omitempty"`
 }
 
 func (d *dashboard) buildSnapshot(ctx context.Context) (*snapshot, error) {
@@ -65,6 +68,10 @@ func (d *dashboard) buildSnapshot(ctx context.Context) (*snapshot, error) {
 		Delay: tip.GetDelay(tip.NextEpoch), Aggregators: slices.Concat(tip.ConfigurationAt(tip.NextEpoch).AggregatorGroups...),
 		Verdicts: summarizeRecords(recentVerdicts), Convictions: []entrySummary{},
 		Chain: d.buildChain(state.tipHash, d.fetchStatuses(ctx, state.audit.TipHeight)), Load: state.samples,
+	}
+	if result.Generation > 0 {
+		logs, isComplete := d.records.logs.listLogs()
+		result.Logs, result.IsLoadingLogs = logs, !isComplete
 	}
 	if !state.diagnosis.IsLedgerReachable() {
 		result.StaleSeconds = new(int64(age.Seconds()))

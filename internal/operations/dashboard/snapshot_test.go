@@ -1,10 +1,12 @@
 package dashboard
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/operations/diagnosis"
+	"github.com/tallyrod/tallyrod/internal/operations/verdicts"
 	"github.com/tallyrod/tallyrod/internal/server"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -31,5 +33,30 @@ func TestSnapshotDescribesTheLogOfItsDiagnosis(t *testing.T) {
 func TestLoadIsUnknownWithoutAnyServer(t *testing.T) {
 	if sample := computeSample(nil, make([]diagnosis.Report[server.Status], 3), 1); !sample.IsUnknown {
 		t.Errorf("sample is %+v; expected that it is unknown", sample)
+	}
+}
+
+func TestLedgerRateIsUnknownWhileTheValidatorsAreUnreachable(t *testing.T) {
+	before, after := &state{diagnosis: new(diagnosis.Diagnosis), ledgerWrites: 4}, &state{diagnosis: new(diagnosis.Diagnosis), ledgerWrites: 10}
+	unreachable := &state{diagnosis: diagnosis.Diagnose(&diagnosis.Observation{Genesis: protocoltest.NewGenesis(1)}), ledgerWrites: 4}
+	if rate := computeLedgerRate(before, after, 2); rate == nil || *rate != 3 {
+		t.Errorf("rate is %v; expected 3", rate)
+	}
+	if computeLedgerRate(before, unreachable, 1) != nil || computeLedgerRate(unreachable, after, 1) != nil {
+		t.Error("an interval with unreachable validators has a rate")
+	}
+}
+
+func TestLogIndexTakesEntriesInAnyOrder(t *testing.T) {
+	index, first, second := &newRecordStore(protocoltest.NewGenesis(1), nil).logs, protocol.Hash{1}, protocol.Hash{2}
+	for recordIndex, record := range map[uint64]protocol.Record{
+		0: {Log: first, Verdict: &protocol.Verdict{Epoch: 3}}, 1: {Log: first, Verdict: &protocol.Verdict{Epoch: 4}},
+		2: {Log: second, Verdict: &protocol.Verdict{Epoch: 4}}, 3: {Log: first, Conviction: &protocol.Conviction{}},
+	} {
+		index.addEntry(&verdicts.Entry{Index: recordIndex, Record: record})
+	}
+	expected := []logSummary{{first, "-01000000", 3, 5, 1, 0}, {second, "-02000000", 4, 5, 0, 2}}
+	if logs, isComplete := index.listLogs(); isComplete || !slices.Equal(logs, expected) {
+		t.Fatalf("logs are %+v, complete: %t; expected %+v, incomplete", logs, isComplete, expected)
 	}
 }

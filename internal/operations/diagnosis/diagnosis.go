@@ -101,6 +101,8 @@ func Diagnose(observation *Observation) *Diagnosis {
 		return d
 	}
 	switch first := d.Problems[0].Kind; {
+	case first == noServer && observation.Audit != nil && len(observation.Audit.Tip.Commitments) == 0:
+		d.Headline = first.Title + ": no commitment yet"
 	case first == noServer && observation.Audit != nil:
 		ageBlocks := observation.Audit.TipHeight - observation.Audit.Tip.LatestCommitment().Height
 		d.Headline = fmt.Sprintf("%s: no commitment for %d s", first.Title, observation.convertToSeconds(ageBlocks))

@@ -55,11 +55,11 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		change                func(*Observation)
 		headline, nextVerdict string
 	}{
-		"healthy":            {onTime, func(*Observation) {}, "", "nobody delays it"},
+		"healthy":            {onTime, func(*Observation) {}, "", "still taking attestations"},
 		"outage":             {late, editValidators(7, refuseWrites), "The ledger takes no writes: no verdict for 60 s", "the validators"},
 		"start of an outage": {onTime, editValidators(7, refuseWrites), "The ledger takes no writes", "the validators"},
 		"two lying validators": {
-			onTime, editValidators(2, func(status *ValidatorStatus) { status.RefusesWrites, status.Slot = true, 1000 }), "", "nobody delays it",
+			onTime, editValidators(2, func(status *ValidatorStatus) { status.RefusesWrites, status.Slot = true, 1000 }), "", "still taking attestations",
 		},
 		"dropped writes": {
 			late, editValidators(7, func(status *ValidatorStatus) { status.WriteAgeSlots = 130 }), "The ledger takes no writes: no verdict for 60 s", "the validators",
@@ -68,11 +68,15 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"two aggregators down": {
 			late, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:2]) }, "Too few aggregators run: no verdict for 60 s", "60 s for bundles",
 		},
-		"one aggregator down": {onTime, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:1]) }, "An aggregator is down", "nobody delays it"},
-		"low disk":            {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskLow = true }, "An aggregator is low on disk space", "nobody delays it"},
-		"full disk":           {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskFull = true }, "An aggregator is down", "nobody delays it"},
-		"all servers down":    {onTime, func(o *Observation) { stopNodes(o.Servers) }, "No server serves requests: no commitment for 20 s", "epoch 0"},
-		"no validator ever":   {onTime, func(o *Observation) { o.Audit = nil; stopNodes(o.Validators) }, "The validators are unreachable", "the validators"},
+		"one aggregator down": {onTime, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:1]) }, "An aggregator is down", "still taking attestations"},
+		"low disk":            {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskLow = true }, "An aggregator is low on disk space", "still taking attestations"},
+		"full disk":           {onTime, func(o *Observation) { o.AggregatorGroups[0][0].Status.IsDiskFull = true }, "An aggregator is down", "still taking attestations"},
+		"all servers down": {onTime, func(o *Observation) {
+			stopNodes(o.Servers)
+			o.Audit.Tip.Commitments = []contract.AcceptedCommitment{{Height: 10}}
+		}, "No server serves requests: no commitment for 15 s", "epoch 0"},
+		"servers of a new log down": {onTime, func(o *Observation) { stopNodes(o.Servers) }, "No server serves requests: no commitment yet", "epoch 0"},
+		"no validator ever":         {onTime, func(o *Observation) { o.Audit = nil; stopNodes(o.Validators) }, "The validators are unreachable", "the validators"},
 		"validators down after a conviction": {
 			onTime, func(o *Observation) { o.Audit.Final.ConvictionCount = 1; stopNodes(o.Validators) }, "The server is convicted", "unreachable",
 		},

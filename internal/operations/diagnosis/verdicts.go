@@ -65,7 +65,7 @@ func (o *Observation) describeNextVerdict() string {
 		if tip.NextEpoch > final.NextEpoch {
 			return fmt.Sprintf("epoch %d is decided and waits for finality", final.NextEpoch)
 		}
-		return fmt.Sprintf("epoch %d is still taking attestations; nobody delays it", tip.NextEpoch)
+		return fmt.Sprintf("epoch %d is still taking attestations", tip.NextEpoch)
 	}
 	delay := tip.GetDelay(tip.NextEpoch)
 	cause := fmt.Sprint("reports from the aggregators ", listURLs(delay.MissingReports))

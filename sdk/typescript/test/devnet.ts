@@ -80,12 +80,13 @@ export class Devnet {
   }
 
   /** Runs `tallyrod migrate` and starts the successor's nodes, on unused ports of the devnet's block. Returns the successor's write nonce. */
-  async migrate(): Promise<number> {
+  async migrate(generation = 1): Promise<number> {
     const { hostname, port } = new URL(this.genesis.log.servers[0]?.url ?? "");
-    const members = Array.from({ length: 7 }, (_, index) => ({ host: hostname, port: Number(port) + 80 + 2 * index }));
-    const [descriptionPath, outputDirectory] = [this.getPath("successor.yaml"), this.getPath("successor")];
+    const members = Array.from({ length: 7 }, (_, index) => ({ host: hostname, port: Number(port) + 60 + 20 * generation + 2 * index }));
+    const suffix = generation > 1 ? `-${generation}` : "";
+    const [descriptionPath, outputDirectory] = [this.getPath("successor.yaml"), this.getPath(`successor${suffix}`)];
     await writeFile(descriptionPath, JSON.stringify({ servers: members.slice(0, 3), aggregator_groups: [members.slice(3)] }));
-    const pathFlags = ["--output-directory", outputDirectory, "--mirror-directory", this.getPath("mirror")];
+    const pathFlags = ["--output-directory", outputDirectory, "--mirror-directory", this.getPath(`mirror${suffix}`)];
     const output = await this.runCommand(["migrate", descriptionPath, ...pathFlags, "--json"], "owner.yaml");
     for (const { role, config_file } of (JSON.parse(output) as { nodes: { role: string; config_file: string }[] }).nodes) {
       this.#processes.push(spawn(findProgram("tallyrod"), [role, "--config", config_file], { stdio: "ignore" }));

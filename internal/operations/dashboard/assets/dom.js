@@ -46,7 +46,8 @@ export const setChildren = (id, ...children) => updateChildren(document.getEleme
 export const createTable = (headings, rows, rowKeys) =>
   createElement("table", {},
     createElement("tr", {}, headings.map((heading) => createElement("th", {}, heading))),
-    rows.map((cells, index) => createElement("tr", rowKeys ? { "data-key": rowKeys[index] } : {}, cells.map((cell) => createElement("td", {}, cell)))));
+    rows.map((cells, index) => createElement("tr", rowKeys ? { "data-key": rowKeys[index] } : {},
+      cells.map((cell, column) => createElement("td", { "data-heading": headings[column] }, cell)))));
 
 export const formatTime = (time) => `${time.slice(0, 10)} ${time.slice(11, 19)} UTC`;
 

@@ -1,7 +1,7 @@
 import { renderDelay, renderEpochs, renderStatus, setHeadline } from "./audit.js";
 import { renderChain, renderOrphans } from "./chain.js";
 import { createElement, createShape, formatNumber, setChildren } from "./dom.js";
-import { parseSearch, renderConvictions, renderSelection } from "./records.js";
+import { parseSearch, renderConvictions, renderLogs, renderSelection } from "./records.js";
 
 const pollIntervalMillis = 500, requestTimeoutMillis = 5000, searchTimeoutMillis = 15000, retryDelayMillis = 2000, averagedSampleCount = 2;
 const loadSeries = {
@@ -29,8 +29,9 @@ function describeConfirmedShare(samples) {
 function renderLoad({ load, diagnosis }) {
   const samples = load ?? [], latest = samples.at(-1);
   setChildren("load-summary", latest && `last ${samples.length} s · ${latest.serving_server_count} of ${latest.server_count} servers serving`);
-  const isKnown = (field) => latest && (!latest.unknown || field === "ledger_writes_per_second");
-  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, samples.map((sample) => sample[field]), isKnown(field))),
+  const isKnown = (field, sample = latest) => sample && (field === "ledger_writes_per_second" ? sample[field] !== null : !sample.unknown);
+  const listKnownValues = (field) => samples.filter((sample) => isKnown(field, sample)).map((sample) => sample[field]);
+  setChildren("load", Object.entries(loadSeries).map(([field, label]) => createSeries(label, listKnownValues(field), isKnown(field))),
     createElement("p", {}, isKnown("confirmed_per_second") ? describeConfirmedShare(samples) : "No server has reported its load."), createElement("p", { class: "muted" }, `Voter restart: ${diagnosis.restart}.`));
 }
 
@@ -47,7 +48,7 @@ async function pollSnapshot() {
   try {
     snapshot = { ...await fetchJSON("snapshot.json", requestTimeoutMillis), receivedMillis: Date.now() };
     main.hidden = false;
-    for (const render of [renderStatus, renderConvictions, renderChain, renderOrphans, renderDelay, renderLoad]) render(snapshot);
+    for (const render of [renderStatus, renderConvictions, renderLogs, renderChain, renderOrphans, renderDelay, renderLoad]) render(snapshot);
     renderEpochs(snapshot, selection.id);
     renderSelection(selection, snapshot);
     failure.hidden = true;
@@ -85,7 +86,7 @@ async function loadSelection() {
 
 document.getElementById("search").addEventListener("submit", (event) => {
   event.preventDefault();
-  const id = parseSearch(event.target.elements.query.value, snapshot.id_suffix);
+  const id = parseSearch(event.target.elements.query.value, snapshot);
   if (id === selection.id) loadSelection();
   else location.hash = id;
 });

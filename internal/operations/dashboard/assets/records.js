@@ -27,7 +27,8 @@ export function renderConvictions(snapshot) {
   setChildren("convictions",
     createElement("h2", {}, "The server cheated",
       createElement("small", {}, `${conviction_count} final conviction${conviction_count === 1 ? "" : "s"}`, first && `, the first at ${formatTime(first.time)}`)),
-    createElement("p", {}, describeLastConsistent(snapshot), "The evidence does not identify the victim."),
+    createElement("p", {}, describeLastConsistent(snapshot), "The evidence does not identify the victim. ",
+      createElement("span", { class: "muted" }, "Runbook: Convicted.")),
     createElement("div", { class: "scrolling" }, createTable(["Key", "Version served", "Current version", "Evidence", "Time", "Record", "File"], ordered.map((conviction) => [
       conviction.key ? createElement("code", {}, conviction.key) : createElement("span", { class: "muted" }, "not named"),
       describeServedVersion(conviction), String(conviction.current_version ?? ""), conviction.evidence, formatTime(conviction.time),
@@ -37,19 +38,59 @@ export function renderConvictions(snapshot) {
       createElement("p", { class: "muted" }, `${convictions.length} are listed. Search for conviction-N to see another.`));
 }
 
-// Returns the record ID that a search stands for: a number is an epoch, and an ID without a log is one of the latest log.
-export function parseSearch(text, idSuffix) {
-  const match = /^(epoch|conviction)?[\s-]*(\d+)$/.exec(text.trim().toLowerCase());
-  return match ? `${match[1] ?? "epoch"}-${Number(match[2])}${idSuffix}` : text.trim();
+const formatID = (kind, number, log) => `${kind}-${number}${log.id_suffix}`;
+const createRecordLink = (kind, number, log, text) => createLink({ id: formatID(kind, number, log) }, text);
+const getRange = (kind, log) => kind === "epoch" ? [log.first_epoch, log.end_epoch] : [0, log.conviction_count];
+
+// Returns the logs that have the record, oldest first. Before any migration, the snapshot itself describes the only log.
+function findLogs(kind, number, snapshot) {
+  const logs = snapshot.generation > 0 ? snapshot.logs ?? [] : [{ ...snapshot, first_epoch: 0, end_epoch: snapshot.progress.decided_epochs }];
+  return logs.filter((log) => {
+    const [first, end] = getRange(kind, log);
+    return first <= number && number < end;
+  });
+}
+
+function describeRange(kind, log) {
+  const [first, end] = getRange(kind, log);
+  if (first === end) return "none";
+  return [createRecordLink(kind, first, log, `${kind} ${first}`), ...end > first + 1 ? [" to ", createRecordLink(kind, end - 1, log, `${kind} ${end - 1}`)] : []];
+}
+
+export function renderLogs({ logs = [], loading_logs, generation, log: latestLog }) {
+  const ordered = logs.toReversed();
+  document.getElementById("logs").hidden = !generation;
+  setChildren("logs", createElement("h2", {}, "Logs", loading_logs && createElement("small", {}, "incomplete: earlier records are still loading")),
+    createTable(["Log", "Verdicts", "Convictions"], ordered.map((log) => [
+      [createElement("code", {}, log.log.slice(0, 8)), log.log === latestLog && " current"], describeRange("epoch", log), describeRange("conviction", log),
+    ]), ordered.map((log) => log.log)));
+}
+
+// Returns the record ID that a search stands for: a number is an epoch, and an ID without a log is that of the latest log that has it.
+export function parseSearch(text, snapshot) {
+  const query = text.trim().toLowerCase(), match = /^(epoch|conviction)?[\s-]*(\d+)$/.exec(query);
+  if (!match) return query;
+  const kind = match[1] ?? "epoch", number = Number(match[2]);
+  return formatID(kind, number, findLogs(kind, number, snapshot).at(-1) ?? (snapshot.loading_logs ? { id_suffix: "" } : snapshot));
+}
+
+// Links the previous and the next record of the entry's log, and those with its number in other logs.
+function listRelatedLinks(entry, snapshot) {
+  const [kind, number] = entry.outcome ? ["epoch", entry.epoch] : ["conviction", entry.number];
+  const linkAdjacent = (adjacent, label) =>
+    findLogs(kind, adjacent, snapshot).filter((log) => log.log === entry.log).map((log) => createRecordLink(kind, adjacent, log, `${label} ${kind}`));
+  return [...linkAdjacent(number - 1, "Previous"), ...linkAdjacent(number + 1, "Next"),
+    ...findLogs(kind, number, snapshot).filter((log) => log.log !== entry.log).map((log) => createRecordLink(kind, number, log, `${kind} ${number} of log ${log.log.slice(0, 8)}`))];
 }
 
 // selection has an id, and then an entry or an error.
 export function renderSelection({ id, entry, error }, snapshot) {
   if (!entry) return setChildren("selection", id && createElement("p", {}, error ?? `Looking for ${id}…`));
   setChildren("selection",
-    createElement("h3", {}, entry.id, createElement("small", { class: "muted" }, ` ${formatTime(entry.time)}`)),
+    createElement("h3", {}, entry.id, createElement("small", { class: "muted" }, ` ${formatTime(entry.time)}`, snapshot?.generation > 0 && ` · log ${entry.log.slice(0, 8)}`)),
     createElement("ul", {}, [...entry.explanation, ...describeCoverage(entry, snapshot)].map((sentence) => createElement("li", {}, sentence))),
     createElement("p", { class: "actions" },
       createDownloadLink(entry, `Download ${entry.id}.json`), createElement("a", { href: "genesis.json" }, "genesis.json"), createLink(entry, "Link to this record"),
-      createElement("code", { class: "muted" }, `tallyrod verify ${entry.id}.json --genesis genesis.json`)));
+      createElement("code", { class: "muted" }, `tallyrod verify ${entry.id}.json --genesis genesis.json`)),
+    snapshot && createElement("p", { class: "actions" }, listRelatedLinks(entry, snapshot)));
 }
