@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +33,17 @@ func OpenEngine(directory string, options *pebble.Options) (*pebble.DB, error) {
 		return nil, fmt.Errorf("the directory is damaged, because it has tables but no file marker.manifest.*: %w", err)
 	}
 	return database, err
+}
+
+// DelayRetry reports whether a background error is a lack of descriptors, which leaves the disk intact
+// and ends when connections close. It then logs err and sleeps, because Pebble retries without a delay.
+func DelayRetry(logger pebble.Logger, err error) (isRetryable bool) {
+	const retryDelay = 50 * time.Millisecond
+	if isRetryable = errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE); isRetryable {
+		logger.Errorf("retrying: %v", err)
+		time.Sleep(retryDelay)
+	}
+	return isRetryable
 }
 
 // openingFS ends the process if a write fails while pebble.Open has tables.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -45,5 +46,19 @@ func TestWritesRecoveredAfterAFailedSyncAreDurable(t *testing.T) {
 			t.Fatalf("value is %q, with error %v", value, err)
 		}
 		testutil.RequireNoError(t, errors.Join(store.Close(), disk.Remount()))
+	}
+}
+
+func TestFlushOutlastsALackOfDescriptors(t *testing.T) {
+	var attemptCount atomic.Int64
+	store := openTestStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && isTableName(operation.Path) && attemptCount.Add(1) <= 2 {
+			return syscall.EMFILE
+		}
+		return nil
+	})))
+	testutil.RequireNoError(t, errors.Join(store.Apply(effect.Write{Key: "key", Value: []byte("value")}), store.database.Flush()))
+	if value, err := store.Get("key"); string(value) != "value" || attemptCount.Load() < 3 {
+		t.Fatalf("value is %q, with error %v, after %d attempts", value, err, attemptCount.Load())
 	}
 }

@@ -30,7 +30,11 @@ func openStore(fileSystem vfs.FS, directory string, logger *slog.Logger) (*Store
 	engineLogger := EngineLogger{logger}
 	// Pebble would retry for ever, and block commits once its memtables are full.
 	listener := &pebble.EventListener{
-		BackgroundError: func(err error) { engineLogger.Fatalf("%s: %v", directory, err) },
+		BackgroundError: func(err error) {
+			if !DelayRetry(engineLogger, err) {
+				engineLogger.Fatalf("%s: %v", directory, err)
+			}
+		},
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			engineLogger.Fatalf("%s is corrupt: %v", info.Path, info.Details)
 		},
