@@ -5,7 +5,6 @@ import { after, test, type TestContext } from "node:test";
 import type * as signatureModule from "../src/protocol/signature.js";
 import { buildBundle, countConcurrently, openPageClient, openVictim, startBrowser } from "./browser.js";
 import { Devnet } from "./devnet.js";
-import { expectFailure } from "./expected-failure.js";
 import { vectors } from "./vectors.js";
 
 const timeout = 90_000;
@@ -139,9 +138,21 @@ test("the next page reports unsaved writes that were evicted while no page was o
   assert.deepEqual(await listCodesAfterEviction(context, storageTypes, "saved"), [[], []]);
 });
 
-test("known bug: the next page reports unsaved writes that were cleared together with the cookies", { timeout }, async (context) => {
-  const codes = await listCodesAfterEviction(context, "all", "pending");
-  await expectFailure(() => assert.deepEqual(codes, [["not_found"], []]));
+test("a client starts anew if its storage was cleared together with the cookies", { timeout }, async (context) => {
+  assert.deepEqual(await listCodesAfterEviction(context, "all", "pending"), [[], []]);
+});
+
+test("a cross-site frame sets and removes the eviction cookie", { timeout }, async (context) => {
+  const page = await browser.openTab(await openProfile(context, "frame-profile"));
+  const frameUrl = page.url();
+  await page.goto(frameUrl.replace("127.0.0.1", "localhost"));
+  await page.setContent(`<iframe src="${frameUrl}"></iframe>`);
+  const frame = page.frame({ url: frameUrl });
+  assert.ok(frame);
+  await frame.addScriptTag({ content: new TextDecoder().decode(await buildBundle("../src/store/eviction-marker.ts", "marker")) });
+  for (const isSet of [true, false]) {
+    assert.equal(await frame.evaluate(`marker.setEvictionMarker("name", ${String(isSet)}), marker.hasEvictionMarker("name")`), isSet);
+  }
 });
 
 test("a tab that shows a dialog during a transaction blocks no other tab", { timeout }, async (context) => {

@@ -18,6 +18,9 @@ export function hasEvictionMarker(databaseName: string): boolean | undefined {
 /** Sets or removes the cookie. Setting it also asks the browser to exempt the origin from eviction. */
 export function setEvictionMarker(databaseName: string, isSet: boolean): void {
   if (hasEvictionMarker(databaseName) !== !isSet) return;
-  document.cookie = `${formatCookie(databaseName)};path=/;samesite=strict;max-age=${isSet ? MAX_AGE_SECONDS : 0}`;
+  const cookie = `${formatCookie(databaseName)};path=/;max-age=${isSet ? MAX_AGE_SECONDS : 0};samesite=`;
+  document.cookie = `${cookie}strict`;
+  // A cross-site frame may set only a partitioned cookie, and an insecure page only the other.
+  if (hasEvictionMarker(databaseName) !== isSet) document.cookie = `${cookie}none;secure;partitioned`;
   if (isSet) tryCall(() => runDetached(navigator.storage.persist()));
 }
