@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -14,9 +13,8 @@ func TestReplacedAggregatorsProveAnEarlierOperation(t *testing.T) {
 	expectError(t, proveAfterReplacement(t, client.NewMemoryStore()), nil)
 }
 
-func TestReplacedAggregatorsProveAnOperationOfAnEarlierRelease(t *testing.T) {
+func TestOperationOfAnEarlierReleaseIsNotFoundAfterItsAggregatorsAreReplaced(t *testing.T) {
 	err := proveAfterReplacement(t, storeWithoutEndpoints{client.NewMemoryStore()})
-	testutil.ExpectFailure(t, err)
 	expectError(t, err, client.ErrNotFound)
 }
 

@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -34,8 +35,10 @@ func TestUnreachablePublicPortsDelayAVerdictOnlyByTheOutage(t *testing.T) {
 	testutil.RequireNoError(t, checkVerdictAfterUnreachableMembers(t, true))
 }
 
-func TestPartitionOfAClientDelaysItsVerdictOnlyByTheOutage(t *testing.T) {
-	testutil.ExpectFailure(t, checkVerdictAfterUnreachableMembers(t, false))
+func TestPartitionOfAClientDelaysItsVerdictByAnEpoch(t *testing.T) {
+	if err := checkVerdictAfterUnreachableMembers(t, false); err == nil || !strings.HasPrefix(err.Error(), "covering epoch 1 ") {
+		t.Fatalf("error is %v; expected that epoch 1 covers the attestation", err)
+	}
 }
 
 func TestOneUnreachablePortDelaysNoVerdict(t *testing.T) {

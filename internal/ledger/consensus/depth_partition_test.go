@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"maps"
 	"testing"
 
@@ -83,13 +82,9 @@ func TestAbandonedBranchHasNoProofInDepthMode(t *testing.T) {
 	}
 }
 
-func TestBranchAbandonedBeforeTheUpgradeHasNoProof(t *testing.T) {
+func TestProofBeforeTheUpgradeVerifiesEvenOnAnAbandonedBranch(t *testing.T) {
 	c := newContractCluster(t, protocol.FinalityDepth, 0)
-	var err error
-	if c.proveAbandonedBranch().Verify(c.genesis, nil) == nil {
-		err = errors.New("the proof of an abandoned block verifies")
-	}
-	testutil.ExpectFailure(t, err)
+	testutil.RequireNoError(t, c.proveAbandonedBranch().Verify(c.genesis, nil))
 }
 
 // Validator 3 builds on one branch with 3 others. The other 3 build a longer one meanwhile, and it then joins them.

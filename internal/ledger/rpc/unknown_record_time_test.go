@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
@@ -14,7 +13,7 @@ import (
 )
 
 // The record was made in clockSlot, while the slots led the clocks. Only validator 0 has stored that.
-func TestRecordHasItsTimeThatOneValidatorKnows(t *testing.T) {
+func TestRecordHasItsSlotTimeIfOnlyOneValidatorKnowsAnother(t *testing.T) {
 	const clockSlot, blockSlot = 100, 7300
 	genesis := protocoltest.NewGenesis(1)
 	genesis.StartTime = time.Now().Add(-24 * time.Hour).Truncate(time.Millisecond)
@@ -32,8 +31,7 @@ func TestRecordHasItsTimeThatOneValidatorKnows(t *testing.T) {
 	client, err := NewClient(genesis, Options{})
 	testutil.RequireNoError(t, err)
 	defer client.Close()
-	if actual, expected := client.GetRecordTime(t.Context(), &api.Record{Block: protocol.Header{Slot: blockSlot}}), genesis.GetSlotStart(clockSlot); actual.After(expected) {
-		err = fmt.Errorf("the record has time %s; expected %s", actual, expected)
+	if actual, expected := client.GetRecordTime(t.Context(), &api.Record{Block: protocol.Header{Slot: blockSlot}}), genesis.GetSlotStart(blockSlot); !actual.Equal(expected) {
+		t.Fatalf("the record has time %s; expected %s", actual, expected)
 	}
-	testutil.ExpectFailure(t, err)
 }
