@@ -115,6 +115,9 @@ func (d *database) joinPath(name string) string { return d.options.FS.PathJoin(d
 
 // reportBackgroundError fails the database. A stalled commit cannot return that failure, so the process ends then.
 func (d *database) reportBackgroundError(err error) {
+	if kvstore.DelayRetry(d.options.Logger, err) {
+		return
+	}
 	if d.isStalled.Load() {
 		d.options.Logger.Fatalf("%s: %v", d.path, err)
 	}

@@ -3,6 +3,7 @@ package directory
 import (
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -65,4 +66,23 @@ func TestFailedFlushDuringAWriteStallEndsTheProcess(t *testing.T) {
 			_, _ = failing.commitBulk(changes)
 		}
 	})
+}
+
+func TestFlushOutlastsALackOfDescriptors(t *testing.T) {
+	var remainingFailures atomic.Int64
+	options := makeOptions()
+	options.FileSystem = errorfs.Wrap(options.FileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && remainingFailures.Add(-1) >= 0 {
+			return syscall.EMFILE
+		}
+		return nil
+	}))
+	opened := openStore(t, options).database
+	changes := opened.newBatch()
+	changes.setBytes([]byte("z"), nil)
+	remainingFailures.Store(2)
+	testutil.RequireNoError(t, opened.commit(changes, false))
+	if err := opened.flush(); err != nil || remainingFailures.Load() >= 0 {
+		t.Fatalf("flush gives error %v with %d failures left; expected success after both", err, remainingFailures.Load())
+	}
 }
