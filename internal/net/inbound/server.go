@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"runtime"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,6 +44,8 @@ type ServerOptions struct {
 	Filter func(peer protocol.PublicKey, route string) error
 	// DatagramRoutes are also served on the UDP port with the same number, unless Key is nil.
 	DatagramRoutes []string
+	// Logger, if set, reports callers of another release.
+	Logger *slog.Logger
 
 	// MaxConnections bounds open connections, and also HTTP/2 requests (default 16,384). A further
 	// connection evicts one that has been idle for long.
@@ -87,6 +91,7 @@ type Server struct {
 	routes     map[string]*route
 	mounts     []mount
 	goroutines sync.WaitGroup
+	versionLog rate.Sometimes
 
 	// nextPollTime and busyUntil are in nanoseconds since clockOrigin. busyUntil is in the future while any poller is busy.
 	nextPollTime, busyUntil atomic.Int64
@@ -121,7 +126,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)
 	options.IOTimeout = cmp.Or(options.IOTimeout, 20*time.Second)
 	s := &Server{
-		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{},
+		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
 	}
 	s.httpServer = s.newHTTPServer()
@@ -247,7 +252,7 @@ func (s *Server) Close() {
 func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Call, error) {
 	route := s.routes[string(name)]
 	if route == nil {
-		return nil, protocol.Errorf(protocol.CodeNotFound, "unknown route %q", string(name))
+		return nil, s.refuseUnknownRoute(conn.peer, string(name))
 	}
 	if err := s.filterCall(conn.peer, route.name); err != nil {
 		return nil, err

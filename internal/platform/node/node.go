@@ -124,8 +124,8 @@ func (n *Node) loadIdentity() error {
 }
 
 func (n *Node) bindServers(role string) (err error) {
-	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections), RepeatsMLKEM: n.Config.RepeatMLKEM}
-	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true}
+	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections), RepeatsMLKEM: n.Config.RepeatMLKEM, Logger: n.Logger}
+	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true, Logger: n.Logger}
 	publicOptions.DatagramRoutes = map[string][]string{"aggregator": datagram.AggregatorRoutes, "validator": datagram.ValidatorRoutes}[role]
 	if n.Config.Plaintext {
 		publicOptions.Key = nil
