@@ -17,8 +17,6 @@ const (
 	retryDuration = 1500 * time.Millisecond
 	// certificateTimeout is how long after the voters' majority a server that needs no certificate waits for one.
 	certificateTimeout = 2 * time.Second
-	// A value above maxUnprobedBytes is sent only to a node that has asked for it, and so is up, has quota, and lacks it.
-	maxUnprobedBytes = 256 << 10
 )
 
 // A pin lasts for lifetimeSeconds of the log's recent growth, but from MinLifetime to maxLifetime entries.
@@ -146,6 +144,7 @@ func (u *Upload) renewTerms(environment *Environment) {
 }
 
 // advanceHolder counts the recipient of call, and adds call to effects if it is due.
+// The value is sent only to a node that has asked for it, and so is up, has quota, and lacks it.
 func (u *Upload) advanceHolder(now time.Duration, call Call, counts *tally, effects *Effects) *holder {
 	id := holderID{call.To.PublicKey, call.IsMember}
 	held := cmp.Or(u.holders[id], new(holder))
@@ -155,7 +154,7 @@ func (u *Upload) advanceHolder(now time.Duration, call Call, counts *tally, effe
 	case held.hasFailed():
 		counts.failedCount, counts.err = counts.failedCount+1, held.err
 	case !held.isCalling && now >= held.retryTime:
-		call.Terms, call.HasValue = u.terms, held.needsValue || u.terms.ValueBytes <= maxUnprobedBytes
+		call.Terms, call.HasValue = u.terms, held.needsValue
 		held.isCalling, effects.Calls = true, append(effects.Calls, call)
 	}
 	return held

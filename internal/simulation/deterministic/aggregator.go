@@ -22,6 +22,7 @@ type aggregatorStorage struct {
 	log logCopy
 	// archive holds the acknowledged epoch of each attestation.
 	archive map[*attestation]uint64
+	staged  stagedValues
 }
 
 func newAggregatorStorage() aggregatorStorage {
@@ -29,7 +30,7 @@ func newAggregatorStorage() aggregatorStorage {
 }
 
 func (s *aggregatorStorage) clone() aggregatorStorage {
-	return aggregatorStorage{disk: newDisk(maps.Clone(s.disk.durable)), log: logCopy{branch: s.log.branch, size: s.log.size, checkpoint: s.log.checkpoint}, archive: maps.Clone(s.archive)}
+	return aggregatorStorage{disk: newDisk(maps.Clone(s.disk.durable)), log: logCopy{branch: s.log.branch, size: s.log.size, checkpoint: s.log.checkpoint}, archive: maps.Clone(s.archive), staged: s.staged}
 }
 
 // aggregator runs a production audit.Core the way internal/aggregator does.
@@ -48,6 +49,7 @@ type aggregator struct {
 	selector    *follow.Selector[logSource]
 	peerSources []logSource
 	isLogBehind bool
+	holder      *valueHolder
 	cosigningState
 
 	// The other fields are the state of the checks.
@@ -68,6 +70,7 @@ func newAggregator(w *world, index int) *aggregator {
 func (a *aggregator) start() {
 	w := a.world
 	a.disk.reopen(w)
+	a.startHolder()
 	var stored []effect.Write
 	for _, key := range slices.Sorted(maps.Keys(a.disk.durable)) {
 		stored = append(stored, effect.Write{Key: key, Value: a.disk.durable[key]})

@@ -36,7 +36,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		mutants  map[string]mutant
 	}{
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants},
-		{WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
+		{WorkloadFaults, stagingMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 		{WorkloadCorrection, correctionMutants},
 	} {
 		for name, m := range group.mutants {

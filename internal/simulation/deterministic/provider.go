@@ -3,6 +3,7 @@ package deterministic
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -31,6 +32,8 @@ type serverRequest struct {
 	confirmation         *protocol.Confirmation
 	// path leads from a read to the ReadsRoot of its tick.
 	path protocol.BatchPath
+	// certificates has one element for each write, which is nil unless its value was staged.
+	certificates []*api.Certificate
 }
 
 // history is everything that the provider has signed.

@@ -42,6 +42,9 @@ type replicaMemory struct {
 	store       *branch
 	metadata    []byte
 	savedHead   protocol.TreeHead
+	holder      *valueHolder
+	// stagingConfiguration is the one in force.
+	stagingConfiguration *protocol.LogConfiguration
 
 	// appends and tasks wait for the disk, and reads and writes for a round.
 	appends       []replication.Append
@@ -85,6 +88,7 @@ func (r *serverReplica) start() {
 		r.updateCosigning(func() { r.cosigning.Tick(r.getNow()) })
 	})
 	w.repeat(r.process, 1000, r.compact)
+	r.startHolder()
 }
 
 func (r *serverReplica) tick() {
@@ -93,6 +97,7 @@ func (r *serverReplica) tick() {
 		return
 	}
 	r.cosigning.SetConfigurations(update.Final.Configurations)
+	r.stagingConfiguration = &update.Final.ListActiveConfigurations(r.world.genesis.Ledger, update.FinalHeight)[0]
 	r.savedHead = update.Final.Progress.Saved
 	if r.sequencing.SetLedger(update.Tip) {
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}

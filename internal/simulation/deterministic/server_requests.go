@@ -10,13 +10,12 @@ func (r *serverReplica) serve(request *serverRequest) {
 	switch refusal := r.sequencing.GetStatus().Refusal; {
 	case refusal != "":
 		request.respond(nil, protocol.Errorf(protocol.CodeUnavailable, "%s", refusal))
-		return
 	case request.read != nil:
 		r.reads = append(r.reads, request)
+		r.scheduleRound(r.world.nowMillis + 1)
 	default:
-		r.writes = append(r.writes, request)
+		r.stageWrites(request, 0)
 	}
-	r.scheduleRound(r.world.nowMillis + 1)
 }
 
 func (r *serverReplica) performStep(step *sequencing.Step) {
@@ -30,7 +29,7 @@ func (r *serverReplica) performStep(step *sequencing.Step) {
 	if step.SubmitsWrites && len(r.writes) > 0 {
 		var submission sequencing.Submission
 		for _, request := range r.writes {
-			submission.Writes = append(submission.Writes, request.write.Writes...)
+			addWrites(&submission, request)
 		}
 		r.sequencing.Submit(r.getNow(), r.writes, &submission)
 		r.writes = nil
@@ -50,7 +49,7 @@ func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
 	if err != nil {
 		return err
 	}
-	r.world.applyWrites(r.store, batch.Writes)
+	r.applyBatchWrites(batch)
 	r.store.appendEntry(r.corruptTick(protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}), r.store.getRecord())
 	r.update(func() {
 		tick := r.sequencing.RecordBatch(r.getNow(), index, batch, r.corruptHead(r.store.getHead(r.Size())))

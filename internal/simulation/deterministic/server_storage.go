@@ -21,6 +21,7 @@ type serverDisk struct {
 	metadata []byte
 	// agreedSize is that of the latest synced head that a second replica has computed or verified.
 	agreedSize uint64
+	staged     stagedValues
 }
 
 func resetRaftLog(log *raft.MemoryStorage, base replication.Position) {

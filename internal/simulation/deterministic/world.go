@@ -113,6 +113,7 @@ type world struct {
 	// supersededSize is the size of the main log when the registration of its successor became final, or 0.
 	supersededSize uint64
 	history
+	stagingChecks
 
 	// cheatedEpochs has the covering epochs of the cheated attestations that aggregators took.
 	cheatedEpochs        map[uint64]bool
@@ -178,7 +179,7 @@ func newWorld(seed uint64, options Options) *world {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
 	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
-	w.mutations, w.cheatedEpochs = map[protocol.Hash]*mutation{}, map[uint64]bool{}
+	w.mutations, w.cheatedEpochs, w.stagingChecks = map[protocol.Hash]*mutation{}, map[uint64]bool{}, newStagingChecks()
 	if w.plan.isProviderHonest() {
 		w.cluster = addCluster(w)
 	} else {
@@ -250,6 +251,7 @@ func (w *world) runStep() {
 		w.replayWrite()
 	}
 	w.checkWrites()
+	w.tickStaging()
 	w.checkVerdictDelay()
 }
 

@@ -2,6 +2,7 @@
 package valueref
 
 import (
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
@@ -14,6 +15,14 @@ type Reference struct {
 	// Certificate is an encoded api.Certificate. It is empty in a batch of an earlier release.
 	Certificate []byte `sample:"-"`
 }
+
+// MakeReference returns the reference of the write at writeIndex.
+func MakeReference(writeIndex int, certificate *api.Certificate) Reference {
+	return Reference{uint64(writeIndex), certificate.ValueBytes, certificate.ExpiryIndex, wire.Encode(certificate)}
+}
+
+// HasExpired reports whether a write that would get the log index entryIndex must be refused, because its value may be deleted.
+func (r *Reference) HasExpired(entryIndex uint64) bool { return entryIndex >= r.ExpirySize }
 
 // Code implements wire.Message. It omits Certificate.
 func (r *Reference) Code(c *wire.Codec) {
