@@ -22,7 +22,12 @@ func makeResponseStatement(log *protocol.Log, route string, request, response []
 
 // HandleSigned registers handler on the public port for route, which callers reach with [Node.CallSigned].
 func (n *Node) HandleSigned(log *protocol.Log, route string, maxRequestBytes int, handler inbound.Handler) {
-	n.PublicServer.Handle(route, nonceBytes+maxRequestBytes, func(call *inbound.Call) {
+	HandleSigned(n.PublicServer, n.Key, log, route, maxRequestBytes, handler)
+}
+
+// HandleSigned is [Node.HandleSigned] for any server, whose responses key signs.
+func HandleSigned(server *inbound.Server, key *protocol.PrivateKey, log *protocol.Log, route string, maxRequestBytes int, handler inbound.Handler) {
+	server.Handle(route, nonceBytes+maxRequestBytes, func(call *inbound.Call) {
 		request := call.Request
 		if len(request) < nonceBytes {
 			call.Fail(protocol.Errorf(protocol.CodeInvalid, "request has %d bytes; expected a nonce of %d", len(request), nonceBytes))
@@ -30,7 +35,7 @@ func (n *Node) HandleSigned(log *protocol.Log, route string, maxRequestBytes int
 		}
 		call.Request = request[nonceBytes:]
 		call.WrapResponse = func(response []byte) []byte {
-			signature := n.Key.Sign(makeResponseStatement(log, route, request, response))
+			signature := key.Sign(makeResponseStatement(log, route, request, response))
 			return slices.Concat(signature[:], response)
 		}
 		handler(call)

@@ -6,6 +6,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -24,7 +25,7 @@ func forgeViewEvidence(view ledgerView) audit.ViewEvidence {
 // handlePeerRoutes discards the peers' gossip, and tells them that it holds no view, or only forged ones.
 func (l *lyingAggregator) handlePeerRoutes(server *inbound.Server) {
 	server.Handle(aggregator.RouteGossip, protocol.MaxMessageBytes, func(call *inbound.Call) { call.Respond(nil) })
-	server.Handle(aggregator.RouteSummary, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
+	node.HandleSigned(server, l.key, l.provider.log, aggregator.RouteSummary, protocol.MaxTransactionBytes, inbound.Blocking(func(ctx context.Context, _ []byte) ([]byte, error) {
 		view, err := l.monitor.getView(ctx)
 		if err != nil {
 			return nil, err
