@@ -25,6 +25,8 @@ type Transaction struct {
 	Configure *LogConfiguration
 	// Retire is sent by the directory owner before a migration.
 	Retire *Retirement
+	// Confirmed is sent by an aggregator of a retired log.
+	Confirmed *ConfirmedCheckpoint
 
 	Signature Signature
 }
@@ -35,7 +37,7 @@ func (t *Transaction) codeSigned(c *wire.Codec) {
 	t.Log.Code(c)
 	t.Sender.Code(c)
 	wire.Union(c, wire.Case(&t.Bundle), wire.Case(&t.DirectAttestation), wire.Case(&t.Commitment), wire.Case(&t.CrossCheck),
-		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Retire))
+		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Retire), wire.Case(&t.Confirmed))
 }
 
 // Code implements wire.Message.
@@ -151,6 +153,21 @@ type ProvenCommitment struct {
 // Code implements wire.Message.
 func (p *ProvenCommitment) Code(c *wire.Codec) {
 	p.Commitment.Code(c)
+	p.Proof.Code(c)
+}
+
+// ConfirmedCheckpoint counts as a commitment of a retired log. Confirmation shows that
+// Checkpoint precedes the retirement, and Proof has a cut at the previous commitment's size.
+type ConfirmedCheckpoint struct {
+	Checkpoint   Checkpoint
+	Confirmation DetachedConfirmation
+	Proof        RangeProof
+}
+
+// Code implements wire.Message.
+func (p *ConfirmedCheckpoint) Code(c *wire.Codec) {
+	p.Checkpoint.Code(c)
+	p.Confirmation.Code(c)
 	p.Proof.Code(c)
 }
 

@@ -1,6 +1,7 @@
 package contract
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -14,6 +15,11 @@ const relayDelayBlocks = 3
 // larger than the latest or renews it for a later epoch, and is neither outdated nor beyond a frozen log.
 func (l *LogState) NeedsCommitment(commitment *protocol.Commitment) bool {
 	return l.isAhead(commitment) && !l.isOutdated(commitment) && !l.isBeyondFrozenLog(commitment)
+}
+
+// NeedsConfirmedCheckpoint reports whether the contract accepts a protocol.ConfirmedCheckpoint of size.
+func (l *LogState) NeedsConfirmedCheckpoint(size uint64) bool {
+	return l.Retired && l.HasRulesVersion(4) && size > l.LatestCommitment().Size
 }
 
 func (l *LogState) isAhead(commitment *protocol.Commitment) bool {
@@ -48,7 +54,37 @@ func (a audit) applyCommitment(sender protocol.PublicKey, proven *protocol.Prove
 	if err := a.log.VerifyCommitment(a.ledgerID, &proven.Commitment); err != nil {
 		return err
 	}
-	ranges, err := proven.Proof.Verify(checkpoint.TreeHead)
+	return a.appendCommitment(&proven.Commitment, &proven.Proof, a.checkCommitmentSlot(sender, &proven.Commitment))
+}
+
+// applyConfirmedCheckpoint extends a retired log, even a frozen one, without its servers. The owner
+// registers a successor only after a quorum has stopped cosigning, so no confirmed head is later than that.
+func (a audit) applyConfirmedCheckpoint(sender protocol.PublicKey, confirmed *protocol.ConfirmedCheckpoint) error {
+	checkpoint, sequence := confirmed.Checkpoint, confirmed.Confirmation.Confirmation.ConfigurationSequence
+	configuration := find(a.ListConfigurations(), func(listed *protocol.LogConfiguration) bool { return listed.Sequence == sequence })
+	switch {
+	case !a.NeedsConfirmedCheckpoint(checkpoint.Size):
+		return fmt.Errorf("confirmed checkpoint has size %d; expected a retired log under rules version 4, and over %d", checkpoint.Size, a.LatestCommitment().Size)
+	case !a.isRegistered(sender):
+		return fmt.Errorf("sender %s is neither the server nor an aggregator", sender)
+	case configuration == nil:
+		return fmt.Errorf("confirmation is of configuration %d, which is not listed", sequence)
+	}
+	cosigners := protocol.NewCosigners(a.ledgerID, a.log, configuration)
+	members, err := cosigners.VerifyDetachedConfirmation(checkpoint.TreeHead, &confirmed.Confirmation)
+	if err := errors.Join(err, a.log.VerifyCheckpoint(checkpoint)); err != nil {
+		return err
+	}
+	if !cosigners.IsQuorum(members) {
+		return fmt.Errorf("confirmation has %d members; expected %d", members.Count(), cosigners.Group.Quorum())
+	}
+	return a.appendCommitment(&protocol.Commitment{Checkpoint: checkpoint}, &confirmed.Proof, nil)
+}
+
+// appendCommitment convicts if proof shows that the verified commitment conflicts with the latest. Otherwise it fails with slotErr, unless that is nil.
+func (a audit) appendCommitment(commitment *protocol.Commitment, proof *protocol.RangeProof, slotErr error) error {
+	checkpoint, latest := commitment.Checkpoint, a.LatestCommitment()
+	ranges, err := proof.Verify(checkpoint.TreeHead)
 	if err != nil {
 		return err
 	}
@@ -57,13 +93,14 @@ func (a audit) applyCommitment(sender protocol.PublicKey, proven *protocol.Prove
 		return fmt.Errorf("commitment proof has no cut at the previous commitment's size %d", latest.Size)
 	case prefix != latest.TreeHead:
 		return a.convictEquivocation(latest.Checkpoint, checkpoint, ranges)
-	}
-	if err := a.checkCommitmentSlot(sender, &proven.Commitment); err != nil {
-		return err
+	case slotErr != nil:
+		return slotErr
+	case count(a.Commitments, func(accepted *AcceptedCommitment) bool { return accepted.Height == a.height }) == a.limits.CommitmentsPerBlock:
+		return errPrematuref("block already has %d commitments", a.limits.CommitmentsPerBlock)
 	}
 	a.Commitments = append(a.Commitments, AcceptedCommitment{Height: a.height, Checkpoint: checkpoint})
-	a.CommitmentEpoch = max(a.CommitmentEpoch, proven.Epoch)
-	a.HashCount += uint64(len(proven.Proof.Hashes))
+	a.CommitmentEpoch = max(a.CommitmentEpoch, commitment.Epoch)
+	a.HashCount += uint64(len(proof.Hashes))
 	return nil
 }
 
@@ -80,8 +117,6 @@ func (a audit) checkCommitmentSlot(sender protocol.PublicKey, commitment *protoc
 		return errPrematuref("commitment is for epoch %d at height %d", commitment.Epoch, a.height)
 	case isRelayed && latest.Size > 0 && a.height <= latest.Height+relayDelayBlocks && !a.isFirstToCoverNextEpoch(commitment):
 		return errPrematuref("only the server may commit until height %d", latest.Height+relayDelayBlocks)
-	case count(a.Commitments, func(accepted *AcceptedCommitment) bool { return accepted.Height == a.height }) == a.limits.CommitmentsPerBlock:
-		return errPrematuref("block already has %d commitments", a.limits.CommitmentsPerBlock)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package contract_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -77,4 +78,35 @@ func TestUpgradeFreezesLogsThatAreAlreadySuperseded(t *testing.T) {
 	c.runHonestEpoch(1)
 	c.runDeadline(1)
 	c.expectOutcomes(protocol.Consistent, protocol.Unverified)
+}
+
+func TestFrozenLogTakesOnlyAConfirmedCheckpoint(t *testing.T) {
+	c := newChain(t, 1)
+	c.runHonestEpoch(0)
+	committedSize, view := c.log.Size(), c.log.AppendTick(protocol.Hash{})
+	sealConfirmed := func(sender string, checkpoint protocol.Checkpoint, members ...int) []byte {
+		var cosignatures []protocol.Cosignature
+		for _, member := range members {
+			key := protocoltest.NewKey(fmt.Sprint("aggregator", member))
+			cosignatures = append(cosignatures, protocol.NewCosigners(c.genesis.ID(), c.log.Log, &c.genesis.Log).Cosign(view.TreeHead, member, key))
+		}
+		confirmation, err := protocol.NewDetachedConfirmation(view.Size, cosignatures, c.log.ReadNode)
+		if err != nil {
+			t.Fatal(err)
+		}
+		confirmed := &protocol.ConfirmedCheckpoint{Checkpoint: checkpoint, Confirmation: *confirmation, Proof: c.log.Prove(checkpoint.Size, committedSize)}
+		return c.seal(sender, protocol.Transaction{Confirmed: confirmed})
+	}
+	c.expectRefusal("a checkpoint of a log that is not retired", sealConfirmed("aggregator0", view, 0, 1, 2))
+	c.registerSuccessor()
+	c.closeEpoch(1, view)
+	c.expectRefusal("a checkpoint without a quorum", sealConfirmed("aggregator0", view, 0, 1, 1))
+	c.expectRefusal("an unsigned checkpoint", sealConfirmed("aggregator0", protocol.Checkpoint{TreeHead: view.TreeHead}, 0, 1, 2))
+	c.expectRefusal("a checkpoint beyond the cosigned head", sealConfirmed("aggregator0", c.log.AppendTick(protocol.Hash{}), 0, 1, 2))
+	c.expectRefusal("a checkpoint from a client", sealConfirmed("client", view, 0, 1, 2))
+	c.addBlock(sealConfirmed("aggregator0", view, 0, 1, 2))
+	c.expectRefusal("a replay", sealConfirmed("aggregator1", view, 0, 1, 2))
+	c.addBlock(c.sealProofs(c.log)...)
+	c.addBlock(c.sealOK(1, 0, 1, 2)...)
+	c.expectOutcomes(protocol.Consistent, protocol.Consistent)
 }

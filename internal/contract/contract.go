@@ -151,6 +151,8 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 		err = audit.applyDirectAttestation(transaction.DirectAttestation)
 	case transaction.Commitment != nil:
 		err = audit.applyCommitment(transaction.Sender, transaction.Commitment)
+	case transaction.Confirmed != nil:
+		err = audit.applyConfirmedCheckpoint(transaction.Sender, transaction.Confirmed)
 	case transaction.CrossCheck != nil:
 		err = audit.applyCrossCheck(transaction.CrossCheck)
 	case transaction.Report != nil:
