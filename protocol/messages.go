@@ -9,12 +9,24 @@ const MaxPageItems = 8192
 type EntriesRequest struct {
 	Start      uint64
 	WithValues bool
+	// WithInlineValues, unless WithValues is set, asks only for the values that are stored with their entries, as on RouteCosign.
+	// For a larger one the response has its availability certificate or nothing.
+	WithInlineValues bool
 }
 
 // Code implements wire.Message.
 func (r *EntriesRequest) Code(c *wire.Codec) {
+	const allValues, inlineValues = 1, 2
+	selection := 0
+	if r.WithValues {
+		selection = allValues
+	} else if r.WithInlineValues {
+		selection = inlineValues
+	}
 	c.Uint(&r.Start)
-	c.Bool(&r.WithValues)
+	if selection = c.Count(selection, inlineValues); c.Decoding() {
+		r.WithValues, r.WithInlineValues = selection == allValues, selection == inlineValues
+	}
 }
 
 // EntriesResponse holds consecutive entries from the requested Start, under the node's latest checkpoint.
@@ -24,7 +36,7 @@ type EntriesResponse struct {
 	Entries []Bytes
 	// Proof has cuts at Start, at Start+len(Entries) and at Checkpoint.Size.
 	Proof RangeProof
-	// Values has one element per entry if the request had WithValues.
+	// Values has one element per entry if the request asked for values.
 	Values []Bytes
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func (c *ownerCluster) listAggregatorBlobs() []string {
-	paths, err := filepath.Glob(c.getPath("nodes/aggregator-*/data/generation-0/values/blobs/*"))
+	paths, err := filepath.Glob(c.getPath("nodes/aggregator-*/data/generation-0/log/blobs/*"))
 	c.expectNoError(err)
 	return paths
 }

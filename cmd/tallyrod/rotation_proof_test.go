@@ -37,7 +37,7 @@ func TestLongReadHasAProofAfterRotation(t *testing.T) {
 	c.startSuccessor("")
 	for _, n := range aggregators {
 		testutil.WaitUntil(t, 2*commandTimeout, n.Name+" has deleted the old log's values", func() bool {
-			_, err := os.Stat(filepath.Join(n.DataDirectory(), "generation-0", "values"))
+			_, err := os.Stat(filepath.Join(n.DataDirectory(), "generation-0", "log", "blobs"))
 			return os.IsNotExist(err)
 		})
 	}

@@ -89,7 +89,7 @@ func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool
 }
 
 func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
-	waiter.call.Respond(wire.Encode(&protocol.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.values.GetStatus().Size, Cosignature: state.cosignature}))
+	waiter.call.Respond(wire.Encode(&protocol.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.Size(), Cosignature: state.cosignature}))
 	if waiter.hasPage && state.suspension == "" {
 		a.metrics.cosignDuration.Observe(time.Since(waiter.arrivalTime).Seconds())
 	}

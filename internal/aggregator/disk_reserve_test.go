@@ -69,7 +69,7 @@ func TestLowDiskIsReportedAndFreesReplacedValues(t *testing.T) {
 		return isLow
 	}
 	countBlobs := func() int {
-		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", valuesDirectoryName, "blobs", "*"))
+		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", logDirectoryName, "blobs", "*"))
 		return len(files)
 	}
 	if c.waitUntilSaved(c.server.writeKey("key", strings.Repeat("v", directory.MaxInlineValueBytes+1)).Size); fetchIsDiskLow() || countBlobs() != 1 {

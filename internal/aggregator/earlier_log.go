@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -59,7 +60,7 @@ func (a *aggregator) serveEarlierLog(earlier *earlierLog) (err error) {
 	}
 	identity, path := protocol.NewLog(configurations.ListConfigurations()[0].Descriptor, a.cache), a.getGenerationPath(earlier.generation)
 	source := &proofSource{logID: identity.ID, archive: earlier.archive}
-	if source.store, err = openLogStore(path, identity); err != nil {
+	if source.store, err = openLogStore(path, directory.Options{Log: identity}); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.store.Close()) }()

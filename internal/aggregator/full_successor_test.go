@@ -52,7 +52,7 @@ func TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState(t *testing.T) {
 	c.waitUntil("the ledger", func() bool { return c.getStatus(0).TipHeight > 0 })
 	height := c.getStatus(0).TipHeight
 	c.waitUntil("several rounds of retention", func() bool { return c.getStatus(0).FinalHeight > height })
-	_, err := os.Stat(filepath.Join(path, valuesDirectoryName))
+	_, err := os.Stat(filepath.Join(path, logDirectoryName, "blobs"))
 	c.requireNoError(err)
 }
 

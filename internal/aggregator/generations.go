@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -15,11 +16,21 @@ import (
 const (
 	attestationsDirectoryName = "attestations"
 	auditDirectoryName        = "audit"
-	valuesDirectoryName       = "values"
+	logDirectoryName          = "log"
+	// separateValuesDirectoryName exists only in the data of earlier releases.
+	separateValuesDirectoryName = "values"
 )
 
 func (a *aggregator) getGenerationPath(generation uint64) string {
 	return filepath.Join(a.config.DataDirectory, fmt.Sprint("generation-", generation))
+}
+
+// findValuesDirectory returns the directory with values that the earlier log at path does not need for its proofs.
+func findValuesDirectory(path string) string {
+	if _, err := os.Stat(filepath.Join(path, separateValuesDirectoryName)); err == nil {
+		return filepath.Join(path, separateValuesDirectoryName)
+	}
+	return filepath.Join(path, logDirectoryName, directory.BlobDirectoryName)
 }
 
 // findRetainedArchive returns the read-only archive of generation, or nil if it is known to have no attestation within AttestationRetention.
@@ -50,7 +61,7 @@ func (a *aggregator) listEarlierLogs() (logs []*earlierLog) {
 }
 
 // deleteEarlierGenerations waits until this node and a quorum of group 0 hold the successor's values, and a verdict covers them.
-// It deletes only the values of a log whose attestations are still retained.
+// It deletes only the large values of a log whose attestations are still retained.
 func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isReady bool) (err error) {
 	if progress.ConsistentSize == 0 || !isReady {
 		return nil
@@ -58,7 +69,7 @@ func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isRead
 	for generation := range a.config.Generation {
 		path := a.getGenerationPath(generation)
 		if a.findRetainedArchive(generation) != nil {
-			path = filepath.Join(path, valuesDirectoryName)
+			path = findValuesDirectory(path)
 		} else {
 			a.closeEarlierLog(generation)
 		}
@@ -68,14 +79,14 @@ func (a *aggregator) deleteEarlierGenerations(progress protocol.Progress, isRead
 }
 
 // freeFullDisk deletes earlier logs from a full disk, which prevents both readiness and a verdict, once this node
-// or a quorum of group 0 holds the successor's values. One call deletes their values, and the next their other data.
+// or a quorum of group 0 holds the successor's values. One call deletes their large values, and the next their other data.
 // A low disk, which prevents only writes, waits for the verdict.
 func (a *aggregator) freeFullDisk(view *ledgerView) (err error) {
 	if !a.log.isDiskLow.Load() || (view.final.Progress.ConsistentSize == 0 && (!a.log.isDiskFull.Load() || !view.needsValues(a.log.self) || a.findMissingData(view) != "")) {
 		return nil
 	}
 	for generation := range a.config.Generation {
-		path := filepath.Join(a.getGenerationPath(generation), valuesDirectoryName)
+		path := findValuesDirectory(a.getGenerationPath(generation))
 		if _, statErr := os.Stat(path); errors.Is(statErr, os.ErrNotExist) {
 			path = a.getGenerationPath(generation)
 			a.closeEarlierLog(generation)

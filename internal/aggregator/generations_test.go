@@ -34,7 +34,7 @@ func TestEarlierGenerationsAreDeletedOnlyOnceTheSuccessorIsHeld(t *testing.T) {
 func TestEarlierGenerationKeepsItsAttestationsForTheirRetention(t *testing.T) {
 	a := &aggregator{ctx: t.Context(), config: Config{Config: node.Config{DataDirectory: t.TempDir()}, Generation: 1, AttestationRetention: time.Hour}}
 	path := a.getGenerationPath(0)
-	valuesPath, retained := filepath.Join(path, valuesDirectoryName), &archive{path: filepath.Join(path, attestationsDirectoryName)}
+	valuesPath, retained := filepath.Join(path, logDirectoryName, "blobs"), &archive{path: filepath.Join(path, attestationsDirectoryName)}
 	testutil.RequireNoError(t, errors.Join(os.MkdirAll(valuesPath, 0o700), os.Mkdir(retained.path, 0o700), os.WriteFile(retained.getFilePath(7), nil, 0o600)))
 	a.earlierLogs = a.listEarlierLogs()
 	earlier := a.earlierLogs[0]

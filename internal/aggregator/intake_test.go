@@ -61,7 +61,7 @@ func TestBacklogOfAttestationsExpiresAndDelaysNoViewQuery(t *testing.T) {
 
 func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {
 	source := protocoltest.NewLog()
-	store, err := directory.Open(directory.Options{Path: "log", FileSystem: vfs.NewMem(), Log: source.Log, OmitValues: true})
+	store, err := directory.Open(directory.Options{Path: "log", FileSystem: vfs.NewMem(), Log: source.Log, MayLackValues: true})
 	testutil.RequireNoError(t, err)
 	defer store.Close()
 	i, view := newIntake(&aggregator{identity: source.Log, log: &replayedLog{Store: store}}), source.AppendTick(protocol.Hash{})

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +30,6 @@ const (
 // replayedLog is an audit.Log in a directory.Store.
 type replayedLog struct {
 	*directory.Store
-	values *directory.ValueStore
 	// sharedValues is nil without Config.ObjectStorage.
 	sharedValues *objectstore.Values
 	follower     *follow.Follower
@@ -50,38 +48,41 @@ type replayedLog struct {
 	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
 	tickTime, pauseEnd atomic.Pointer[time.Time]
 	size               wait.Value[uint64]
+	// replaceableSize is a saved size whose state is the earliest that the store keeps.
+	replaceableSize atomic.Uint64
 }
 
-// openLogStore opens the entries and hashes under path, the directory of the log's generation.
-func openLogStore(path string, identity *protocol.Log) (*directory.Store, error) {
-	return directory.Open(directory.Options{Path: filepath.Join(path, "log"), Log: identity, OmitValues: true})
+// openLogStore opens the log under path, the directory of the log's generation.
+func openLogStore(path string, options directory.Options) (*directory.Store, error) {
+	options.Path, options.MayLackValues = filepath.Join(path, logDirectoryName), true
+	return directory.Open(options)
 }
 
 // openLog sets a.log, also if it fails after opening the store. path is the directory of the log's generation.
-func (a *aggregator) openLog(path string) error {
-	store, err := openLogStore(path, a.identity)
-	if err != nil {
-		return err
-	}
-	a.log = &replayedLog{Store: store, ledgerView: &a.ledgerView, self: a.node.Key.Public()}
-	a.log.hasBacklog.Store(true)
-	a.log.size.Store(store.Size())
-	var shareBlobs func(values.BlobStore) values.SharedBlobStore
+func (a *aggregator) openLog(path string) (err error) {
+	log := &replayedLog{ledgerView: &a.ledgerView, self: a.node.Key.Public()}
+	options := directory.Options{Log: a.identity, GetOptionalValuesSize: log.getOptionalValuesSize, VerifyCertificate: a.verifyCertificate, GetAgreedSize: log.replaceableSize.Load}
 	if a.config.ObjectStorage != nil {
 		bucket, err := objectstore.NewBucket(*a.config.ObjectStorage, a.identity.ID, a.node.Registry)
 		if err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
-		shareBlobs = func(local values.BlobStore) values.SharedBlobStore {
-			a.log.sharedValues = bucket.NewValues(a.ctx, local)
-			return a.log.sharedValues
+		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
+			log.sharedValues = bucket.NewValues(a.ctx, local)
+			return log.sharedValues
 		}
 	}
-	if a.log.values, err = directory.OpenValues(store, filepath.Join(path, valuesDirectoryName), shareBlobs); err != nil {
+	if log.Store, err = openLogStore(path, options); err != nil {
+		return err
+	}
+	a.log = log
+	a.log.hasBacklog.Store(true)
+	a.log.size.Store(log.Size())
+	if err := log.ImportSeparateValues(filepath.Join(path, separateValuesDirectoryName)); err != nil {
 		return err
 	}
 	network := &follow.Network{Call: a.callSource, ListSources: a.listSources, Logger: a.node.Logger}
-	a.log.follower = follow.NewFollower(network, a.identity, store, a.log.values, logAuditor{a})
+	a.log.follower = follow.NewFollower(network, a.identity, log.Store, logAuditor{a})
 	return a.loadInitialState()
 }
 
@@ -94,18 +95,7 @@ func (a *aggregator) loadInitialState() error {
 		}
 		return nil
 	}
-	if err := a.log.LoadInitialState(path); err != nil {
-		return err
-	}
-	return a.log.values.LoadInitialValues(path)
-}
-
-// Close releases the log and its values.
-func (l *replayedLog) Close() (err error) {
-	if l.values != nil {
-		err = l.values.Close()
-	}
-	return errors.Join(err, l.Store.Close())
+	return a.log.LoadInitialState(path)
 }
 
 // GetStatus implements audit.Log.
@@ -113,37 +103,10 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 	status, view, now := l.Store.GetStatus(), l.ledgerView.Load(), time.Now()
 	return audit.LogStatus{
 		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
-		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.follower.IsFetchingValues(),
-		IsReceivingValues: l.follower.IsReceivingValues() && !l.isDiskFull.Load(), IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
+		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.isFetchingValues(view),
+		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
 		OverrunMillis: uint64(l.follower.GetOverrun().Milliseconds()),
 	}
-}
-
-// getValuesSize returns LogStatus.ValuesSize for a log of logSize entries.
-func (l *replayedLog) getValuesSize(view *ledgerView, logSize uint64) uint64 {
-	synced := l.values.GetSyncedStatus()
-	if l.isDiskFull.Load() {
-		return 0 // A node that refuses attestations must not report ok.
-	}
-	if view != nil && !view.needsValues(l.self) {
-		return logSize
-	} else if view == nil || synced.IsListing || !l.values.IsIntact(synced.Size) {
-		return 0
-	}
-	size := min(logSize, synced.Size)
-	for _, commitment := range slices.Backward(view.tip.Commitments) {
-		if commitment.Size > size {
-			continue
-		}
-		// The core would report this commitment, although some of its values are damaged or a listing has skipped them.
-		savedSize := view.final.Progress.Saved.Size
-		stateSize := max(commitment.Size, min(size, savedSize))
-		if !synced.HasState(stateSize) || !l.values.IsIntact(stateSize) || (savedSize < commitment.Size && commitment.Size < synced.FirstIndex) {
-			return 0
-		}
-		break
-	}
-	return size
 }
 
 // needsValues reports whether self is in group 0 on any branch, or in no group. A replaced

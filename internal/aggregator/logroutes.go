@@ -34,7 +34,7 @@ func (a *aggregator) registerLogRoutes() {
 		builders[pageClass{class&1 > 0, class&2 > 0}] = semaphore.NewWeighted(maxPageBuilders)
 	}
 	buildPage := func(ctx context.Context, withValues bool, build func() (wire.Message, error)) (wire.Message, error) {
-		if view := a.ledgerView.Load(); withValues && view != nil && !view.needsValues(a.log.self) && a.log.values.GetStatus().IsListing {
+		if view := a.ledgerView.Load(); withValues && view != nil && !view.needsValues(a.log.self) && !a.log.GetInventory().IsVerified() {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "only the aggregators of group 0 store values")
 		}
 		ctx, cancel := context.WithTimeout(ctx, pageQueueTimeout)
@@ -45,30 +45,20 @@ func (a *aggregator) registerLogRoutes() {
 		}
 		defer slots.Release(1)
 		page, err := build()
-		if !withValues && errors.Is(err, directory.ErrCorrupt) { // The follower repairs the values, or stops.
+		if errors.Is(err, directory.ErrCorrupt) {
 			a.stop(err)
 		}
 		return page, err
 	}
 	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
 		a.waitForEntry(ctx, request.Start)
-		return buildPage(ctx, request.WithValues, func() (wire.Message, error) {
-			if request.WithValues {
-				return a.log.values.AnswerEntries(request)
-			}
-			return a.log.AnswerEntries(request, protocol.Checkpoint{})
-		})
+		return buildPage(ctx, request.WithValues, func() (wire.Message, error) { return a.log.AnswerEntries(request, protocol.Checkpoint{}) })
 	}))
 	server.Handle(protocol.RouteRecords, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsRequest) (wire.Message, error) {
-		return buildPage(ctx, request.WithValues, func() (wire.Message, error) {
-			if request.WithValues {
-				return a.log.values.AnswerRecords(request)
-			}
-			return a.log.AnswerRecords(request)
-		})
+		return buildPage(ctx, request.WithValues, func() (wire.Message, error) { return a.log.AnswerRecords(request) })
 	}))
 	server.Handle(protocol.RouteRecordsAt, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsAtRequest) (wire.Message, error) {
-		return buildPage(ctx, true, func() (wire.Message, error) { return a.log.values.AnswerRecordsAt(request) })
+		return buildPage(ctx, true, func() (wire.Message, error) { return a.log.AnswerRecordsAt(request) })
 	}))
 	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
 		return a.log.AnswerProof(request, protocol.Checkpoint{})

@@ -136,14 +136,14 @@ func TestNodeWithoutAValueIsNotReadyAndSavesNothing(t *testing.T) {
 	c.startAggregators(0, 1, 2)
 	c.waitUntilSaved(c.server.writeKey("key", value).Size)
 	c.stops[2]()
-	c.requireNoError(os.RemoveAll(filepath.Join(c.configs[2].DataDirectory, "generation-0", "values", "blobs")))
+	c.requireNoError(os.RemoveAll(filepath.Join(c.configs[2].DataDirectory, "generation-0", "log", "blobs")))
 	c.startAggregators(2)
 	c.requireValue(2, value)
 
 	// The running nodes lose every copy, and find that at the next request.
 	c.setServerMode(modeWithholdingValues)
 	for index := range 3 {
-		c.requireNoError(os.Remove(filepath.Join(c.configs[index].DataDirectory, "generation-0", "values", "blobs", protocol.HashBytes([]byte(value)).String())))
+		c.requireNoError(os.Remove(filepath.Join(c.configs[index].DataDirectory, "generation-0", "log", "blobs", protocol.HashBytes([]byte(value)).String())))
 	}
 	for index := range 3 {
 		if transport.CallWire(c.ctx, c.clients[index], protocol.RouteRecords, &protocol.RecordsRequest{WithValues: true}, new(protocol.RecordsResponse)) == nil {

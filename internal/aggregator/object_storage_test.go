@@ -21,7 +21,7 @@ func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
 	c.startAggregators(0, 1, 2)
 	c.waitUntilSaved(c.server.writeKey("key", value).Size)
 	isUploaded := func() bool {
-		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", "values", "blobs", "*"))
+		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", "log", "blobs", "*"))
 		return len(files) == 0 && len(bucket.ListObjects("values/")) == 1
 	}
 	c.waitUntil("the upload", isUploaded)
@@ -38,7 +38,7 @@ func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
 	c.configs[0].ObjectStorage = &bucket.Config
 	c.startAggregators(0, 1, 2)
 	listLocalValues := func() []string {
-		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", "values", "blobs", "*"))
+		files, _ := filepath.Glob(filepath.Join(c.configs[0].DataDirectory, "generation-0", "log", "blobs", "*"))
 		return files
 	}
 	waitForUploads := func(count int) {

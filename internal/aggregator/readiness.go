@@ -2,6 +2,8 @@ package aggregator
 
 import (
 	"fmt"
+
+	"github.com/tallyrod/tallyrod/internal/store/values"
 )
 
 const (
@@ -41,15 +43,15 @@ func (a *aggregator) findMissingData(view *ledgerView) string {
 	if head, err := a.log.HeadAt(saved.Size); (saved.Size > 0 && (err != nil || head != saved)) || a.log.Store.GetStatus().FirstHashIndex > 0 || a.log.NeedsInitialState() {
 		return "replaying the saved log"
 	}
-	damagedCount, isVerified := a.log.values.GetDamage()
-	switch synced := a.log.values.GetSyncedStatus(); {
+	inventory := a.log.GetInventory()
+	switch missingCount := inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() }); {
 	case !view.needsValues(a.log.self):
-	case damagedCount > 0:
-		return fmt.Sprintf("fetching %d values that are missing or damaged on this disk", damagedCount)
-	case !isVerified:
-		return "verifying the stored values"
-	case !synced.HasState(max(saved.Size, synced.Size)):
+	case inventory.CountItems(func(item *values.Item) bool { return item.IsAbsent }) > 0:
 		return "fetching the saved values"
+	case missingCount > 0:
+		return fmt.Sprintf("fetching %d values that are missing or damaged on this disk", missingCount)
+	case !inventory.IsVerified():
+		return "verifying the stored values"
 	}
 	return ""
 }

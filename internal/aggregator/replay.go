@@ -35,7 +35,7 @@ func (a *aggregator) followLog() error {
 	if a.log.sharedValues != nil {
 		a.goroutines.Go(func() { a.log.sharedValues.RunUploads(a.ctx, a.node.Logger) })
 	}
-	a.goroutines.Go(func() { a.stop(a.compactValues()) })
+	a.goroutines.Go(func() { a.stop(a.deleteReplacedValues()) })
 	return a.log.follower.Run(a.ctx)
 }
 
@@ -76,14 +76,6 @@ func findAnchor(final *contract.LogState) protocol.TreeHead {
 	return anchor
 }
 
-// findValueUpstream returns the parent of self in a binary tree over group 0, or zero if self must fetch values from the servers.
-func findValueUpstream(configuration *protocol.LogConfiguration, self protocol.PublicKey) protocol.Endpoint {
-	if group, member, found := configuration.FindAggregator(self); found && group == 0 && member > 0 {
-		return configuration.AggregatorGroups[0][(member-1)/2]
-	}
-	return protocol.Endpoint{}
-}
-
 // logAuditor is the aggregator as a follow.Auditor.
 type logAuditor struct{ *aggregator }
 
@@ -98,8 +90,7 @@ func (a logAuditor) GetProgress() follow.Progress {
 	}
 	return follow.Progress{
 		SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
-		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self),
-		ValueUpstream: findValueUpstream(&view.final.Configurations[0], a.log.self), Groups: groups,
+		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self), Groups: groups,
 	}
 }
 

@@ -6,15 +6,13 @@ import (
 	"os"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/effect"
 )
 
 const (
 	maxRetentionInterval = time.Minute
-	// valueRetentionEpochs is how long, at least, the values of saved entries stay in the journal, for peers that lag or list.
+	// valueRetentionEpochs is how long, at least, a value stays after a saved write has replaced it, for peers that lag or list.
 	valueRetentionEpochs = 2
 )
 
@@ -25,10 +23,11 @@ func (a *aggregator) runRetention() error {
 		if view := a.ledgerView.Load(); view != nil {
 			// The last saved entry has the state root that verifies a listing at the saved head.
 			size := min(view.final.Progress.ConsistentSize, max(1, view.final.Progress.Saved.Size)-1, a.log.Size())
-			if view.needsValues(a.log.self) {
-				size = min(size, a.log.values.GetSyncedStatus().Size)
+			prunedSize := audited.addSize(size, a.config.EntryRetention)
+			if a.log.isDiskLow.Load() { // Entries hold the replaced inline values.
+				prunedSize = max(prunedSize, min(size, a.log.replaceableSize.Load()))
 			}
-			if err := errors.Join(a.pruneEntries(audited.addSize(size, a.config.EntryRetention)), a.pruneAttestations(view.final),
+			if err := errors.Join(a.pruneEntries(prunedSize), a.pruneAttestations(view.final),
 				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == ""), a.freeFullDisk(view)); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
@@ -85,25 +84,23 @@ func (a *aggregator) pruneEntries(size uint64) error {
 	return a.log.Prune(size)
 }
 
-// compactValues deletes the values that saved writes have replaced, at the latest after EntryRetention, or as soon as possible on a low disk.
-func (a *aggregator) compactValues() error {
+// deleteReplacedValues deletes the large values that saved writes have replaced, long before their entries are pruned.
+func (a *aggregator) deleteReplacedValues() error {
+	// A deletion examines every such value, so the pause after it is pauseFactor times as long.
+	const pauseFactor = 50
 	ledger := a.node.Genesis.Ledger
 	retention := min(a.config.EntryRetention, valueRetentionEpochs*ledger.EpochDuration())
-	var deletable, expired sizeHistory
-	var requiredSize uint64
-	// A required compaction touches every partition, so it must be rare.
-	expiry := rate.Sometimes{Interval: max(ledger.BlockInterval(), retention/8)}
-	for a.sleep(ledger.BlockInterval()) {
-		savedSize := a.ledgerView.Load().final.Progress.Saved.Size
-		deletableSize := deletable.addSize(savedSize, retention)
-		expiry.Do(func() {
-			if requiredSize = expired.addSize(savedSize, a.config.EntryRetention); a.log.isDiskLow.Load() {
-				requiredSize = deletableSize
-			}
-		})
-		if err := a.log.values.Compact(deletableSize, requiredSize); err != nil {
-			return fmt.Errorf("compact values: %w", err)
+	var saved sizeHistory
+	var deletedSize uint64
+	for dueTime := time.Now(); a.sleep(ledger.BlockInterval()); {
+		size, start := saved.addSize(min(a.ledgerView.Load().final.Progress.Saved.Size, a.log.Size()), retention), time.Now()
+		if a.log.replaceableSize.Store(size); size == deletedSize || start.Before(dueTime) {
+			continue
 		}
+		if err := a.log.DeleteReplacedValues(size); err != nil {
+			return fmt.Errorf("delete replaced values: %w", err)
+		}
+		deletedSize, dueTime = size, time.Now().Add(pauseFactor*time.Since(start))
 	}
 	return nil
 }

@@ -84,6 +84,7 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
 		}
 		request.WithValues = request.WithValues && replicaMode(mode.Load()) != modeWithholdingValues
+		request.WithInlineValues = request.WithInlineValues && replicaMode(mode.Load()) != modeWithholdingValues
 		if request.Start >= s.store.Size() && request.Start < s.log.Size() {
 			return s.buildPage(request.Start), nil
 		}

@@ -30,7 +30,7 @@ func TestCoreReadsNoEntriesToLocateAnOldWrite(t *testing.T) {
 		}
 		return nil
 	}))
-	store, err := directory.Open(directory.Options{Path: "log", FileSystem: disk, Log: log.Log, OmitValues: true})
+	store, err := directory.Open(directory.Options{Path: "log", FileSystem: disk, Log: log.Log, MayLackValues: true})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
 	_, err = store.Replay(&protocol.EntriesResponse{Checkpoint: log.Checkpoint(), Entries: log.Entries, Proof: log.Prove(log.Size())}, directory.Commit{Sync: true})

@@ -132,7 +132,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 			continue
 		}
 		var page protocol.RecordsResponse
-		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: mirror.DecrementHash(missing.keyHash), WithValues: true}, &page); {
+		switch err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: follow.DecrementHash(missing.keyHash), WithValues: true}, &page); {
 		case err != nil && !d.lacksFirstValue(source, err):
 			return d.unavailableErr
 		case err == nil && len(page.Records) == 0:

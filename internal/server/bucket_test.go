@@ -117,7 +117,7 @@ func TestReplicaIsNotReadyWhileOnlyAnUnreachableBucketMayHaveAValue(t *testing.T
 	c.waitUntilServing(target)
 	for _, expected := range []string{reasonVerifyingValues, reasonDamagedValues} {
 		waitUntil(t, expected, func() bool { return c.getReadiness(target) == expected })
-		time.Sleep(2 * repairInterval)
+		time.Sleep(2 * time.Second)
 		if readiness := c.getReadiness(target); readiness == "ok" {
 			t.Fatalf("the replica is ready without its value; expected %q", expected)
 		}

@@ -99,7 +99,6 @@ type replica struct {
 	isFetchingValue atomic.Bool
 	// valueSourceIndex selects the peer that requestValue asks first.
 	valueSourceIndex atomic.Uint32
-	damage           valueDamage
 	aggregatorDisks  aggregatorDisks
 
 	// agreedSize is that of the sequencer's status, for the store, which opens first.
@@ -127,7 +126,7 @@ func newReplica(config Config, drainTimeout time.Duration) *replica {
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
 		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
-		bucketBytes: semaphore.NewWeighted(maxBlobBytes), damage: valueDamage{pending: map[protocol.Hash]bool{}, abandoned: map[protocol.Hash]bool{}, lost: map[protocol.Hash]bool{}},
+		bucketBytes: semaphore.NewWeighted(maxBlobBytes),
 	}
 }
 
@@ -251,7 +250,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.verifyValues, r.repairValues, r.replaceOutdatedStore, r.expirePins, r.pollAggregatorDisks,
+		r.repairValues, r.replaceOutdatedStore, r.expirePins, r.pollAggregatorDisks,
 	) {
 		group.Go(func() error {
 			if err := task(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {

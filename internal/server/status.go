@@ -66,7 +66,7 @@ func (r *replica) getStatus() Status {
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
-		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "", LostValueCount: r.damage.countLost(),
+		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "", LostValueCount: r.countLostValues(),
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

@@ -34,12 +34,10 @@ type LogStatus struct {
 	IsSlow bool
 	// OverrunMillis is the total time that the replay of received entries has taken beyond that rate. It never decreases.
 	OverrunMillis uint64
-	// IsFetchingValues says that the values beyond ValuesSize are arriving.
+	// IsFetchingValues says that other nodes may still provide the values beyond ValuesSize, so they do not count as withheld.
 	IsFetchingValues bool
 	// IsDiskFull says that this node fetches nothing, so it cannot know what the server withholds.
 	IsDiskFull bool
-	// IsReceivingValues says that only this node's link or disk delays them. Neither ok nor cosigning then waits for them.
-	IsReceivingValues bool
 }
 
 // Log is the replayed log. It only grows, possibly during a call to the core.
@@ -47,6 +45,9 @@ type LogStatus struct {
 // with protocol.CodePruned for what is not retained. Any other error halts the core.
 type Log interface {
 	GetStatus() LogStatus
+	// ListMissingValues returns the writes beyond the first size entries whose values are current and not durable.
+	// The initial records count as the first entry. isComplete is false if there may be more.
+	ListMissingValues(size uint64) (missing []MissingValue, isComplete bool)
 	HeadAt(size uint64) (protocol.TreeHead, error)
 	ReadNode(protocol.NodeID) (protocol.Hash, error)
 	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.

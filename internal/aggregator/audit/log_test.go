@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -17,6 +18,9 @@ type memoryLog struct {
 	baseSize uint64
 	// valuesSize, unless it is 0, is the size beyond which values are missing.
 	valuesSize uint64
+	// missingValues and isUnscanned are the results of ListMissingValues.
+	missingValues []audit.MissingValue
+	isUnscanned   bool
 	// isLookupPending makes ObserveWrite return audit.ErrLookupPending.
 	isLookupPending bool
 }
@@ -32,6 +36,10 @@ func (l *memoryLog) GetStatus() audit.LogStatus {
 	status := l.status
 	status.FirstHashSize, status.ValuesSize = l.baseSize, cmp.Or(l.valuesSize, status.Size)
 	return status
+}
+
+func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue, isComplete bool) {
+	return slices.DeleteFunc(slices.Clone(l.missingValues), func(value audit.MissingValue) bool { return value.Index < size }), !l.isUnscanned
 }
 
 func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {

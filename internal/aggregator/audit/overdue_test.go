@@ -43,7 +43,7 @@ func TestSlowValuesAreDeferredOnlyUntilAViewIsMissing(t *testing.T) {
 	c.requireOutcomes()
 	c.attestView(c.signPaddedView(100), 0, 1, 2)
 	c.finishEpoch(2)
-	c.requireOutcomes(slices.Repeat([]string{"unverified:log_withheld"}, 3)...)
+	c.requireOutcomes(slices.Repeat([]string{"unverified:view_unresolved"}, 3)...)
 }
 
 // Each member then has a backlog for 40 blocks after the close, which it replays at the full rate.

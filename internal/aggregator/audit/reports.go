@@ -43,21 +43,15 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
 	}
-	provided := c.findCommitmentWithin(c.getProvidedSize())
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
-		requiredSize := c.getRequiredSize(epoch)
-		report := &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}
-		if held.Size < requiredSize && provided.Size >= requiredSize && c.tipHeight >= c.deadline.closedHeights[epoch]+getViewDeferralBlocks(c.parameters) {
-			report.OK.Commitment, report.OmitsValues = provided, true
-		}
-		if c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && report.OK.Commitment.Size >= requiredSize && c.canReportOK(epoch) {
-			missing = append(missing, protocol.Transaction{Report: report})
+		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize && c.canReportOK(epoch) {
+			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
 		}
 	}
 	var omitted omission
 	if !c.log.IsDiskFull {
 		c.recordPresence() // Space can become free between two blocks.
-		omitted = c.findOmission(provided)
+		omitted = c.findOmission(c.findCommitmentWithin(c.getProvidedSize()))
 	}
 	c.requestCommitment(omitted.reason)
 	for _, report := range c.updateDeadline(omitted, len(proofs) > 0) {
@@ -68,7 +62,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 
 // getProvidedSize returns the size up to which the server withholds neither entries nor values from this node.
 func (c *Core) getProvidedSize() uint64 {
-	if c.log.IsReceivingValues && c.tip.HasRulesVersion(3) {
+	if c.log.IsFetchingValues {
 		return c.log.Size
 	}
 	return min(c.log.Size, c.log.ValuesSize)

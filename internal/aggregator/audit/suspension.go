@@ -15,17 +15,20 @@ type Suspension string
 
 // Causes of a suspension.
 const (
-	SuspensionEvidence    Suspension = "evidence"
-	SuspensionRetired     Suspension = "retired"
-	SuspensionRecovering  Suspension = "recovering"
-	SuspensionNotMember   Suspension = "not_member"
-	SuspensionHandover    Suspension = "handover"
-	SuspensionMissingView Suspension = "missing_view"
-	SuspensionOverdue     Suspension = "overdue"
+	SuspensionEvidence     Suspension = "evidence"
+	SuspensionRetired      Suspension = "retired"
+	SuspensionRecovering   Suspension = "recovering"
+	SuspensionNotMember    Suspension = "not_member"
+	SuspensionHandover     Suspension = "handover"
+	SuspensionMissingView  Suspension = "missing_view"
+	SuspensionMissingValue Suspension = "missing_value"
+	SuspensionOverdue      Suspension = "overdue"
 )
 
 // IsStatusNormal reports whether the node is a working member that knows of no evidence, retirement or successor.
-func (s Suspension) IsStatusNormal() bool { return s == "" || s == SuspensionMissingView }
+func (s Suspension) IsStatusNormal() bool {
+	return s == "" || s == SuspensionMissingView || s == SuspensionMissingValue
+}
 
 // suspensionState holds the causes of a suspension that must outlast a restart.
 type suspensionState struct {
@@ -71,6 +74,8 @@ func (c *Core) findSuspension() Suspension {
 		return SuspensionMissingView
 	case c.isStillOverdue():
 		return SuspensionOverdue
+	case c.lacksValues(membership):
+		return SuspensionMissingValue
 	}
 	return ""
 }

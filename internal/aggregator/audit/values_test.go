@@ -5,28 +5,66 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-func TestArrivingValuesDelayOnlySaved(t *testing.T) {
+func TestCosignatureCoversValues(t *testing.T) {
+	for name, test := range map[string]struct {
+		signerCount int
+		sequence    uint64
+		isUnscanned bool
+		expected    audit.Suspension
+	}{
+		"no certificate":                       {expected: audit.SuspensionMissingValue},
+		"certificate of a quorum":              {signerCount: 3},
+		"certificate of 2 members":             {signerCount: 2, expected: audit.SuspensionMissingValue},
+		"certificate of another configuration": {signerCount: 3, sequence: 1, expected: audit.SuspensionMissingValue},
+		"unknown further values":               {signerCount: 3, isUnscanned: true, expected: audit.SuspensionMissingValue},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			m := c.members[0]
+			c.requireCosignature(m, 0)
+			membership, err := m.core.GetMembership()
+			c.requireNoError(err)
+			missing := audit.MissingValue{Index: c.server.Size(), Write: &protocol.Write{Key: "key", Version: 2}}
+			certificate := api.Certificate{StagingTerms: api.StagingTerms{ConfigurationSequence: test.sequence, ValueBytes: 1 << 20, ExpiryIndex: missing.Index + 1}}
+			for member, signer := range c.members[:test.signerCount] {
+				certificate.Signatures = append(certificate.Signatures, api.AvailabilitySignature{
+					Member: uint64(member), Signature: certificate.Sign(membership.Ledger, membership.Log, missing.Write, signer.key),
+				})
+				missing.Certificate = wire.Encode(&certificate)
+			}
+			m.log.missingValues, m.log.isUnscanned = []audit.MissingValue{missing}, test.isUnscanned
+			writeKey(c.server, "key", "second")
+			if c.runBlocks(1); test.expected != "" {
+				c.requireSuspension(m, test.expected)
+				m.log.missingValues, m.log.isUnscanned = nil, false
+			}
+			c.requireCosignature(m, 0)
+		})
+	}
+}
+
+func TestArrivingValuesDelayTheVerdictAndRaiseNoAlarm(t *testing.T) {
 	c := newCluster(t, 0)
 	savedSize := c.server.Size()
 	for _, m := range c.members {
-		m.log.valuesSize, m.log.status.IsFetchingValues, m.log.status.IsReceivingValues = savedSize, true, true
+		m.log.valuesSize, m.log.status.IsFetchingValues = savedSize, true
 	}
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
 	c.finishEpoch(5)
-	expected := slices.Repeat([]string{"consistent"}, 6)
-	c.requireOutcomes(expected...)
-	if progress := c.getState(c.getHeight()).Progress; progress.Saved.Size != savedSize || progress.ConsistentSize != savedSize {
+	c.requireOutcomes()
+	if progress := c.getState(c.getHeight()).Progress; progress.Saved.Size != savedSize {
 		t.Fatalf("progress is %+v; expected size %d, beyond which values are missing", progress, savedSize)
 	}
-
-	// The values do not defer an epoch that hides a view.
-	c.attestView(c.signPaddedView(5), 0, 1, 2)
-	epoch := c.members[0].core.GetStatus().AcknowledgmentEpoch
-	c.finishEpoch(epoch)
-	c.requireOutcomes(append(slices.Repeat([]string{"consistent"}, int(epoch)), "unverified:view_unresolved")...)
+	for _, m := range c.members {
+		m.log.valuesSize = 0
+	}
+	c.finishEpoch(6)
+	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 7)...)
 }
 
 func TestCosigningResumesWhileValuesArrive(t *testing.T) {
@@ -37,10 +75,10 @@ func TestCosigningResumesWhileValuesArrive(t *testing.T) {
 	c.finishEpoch(1)
 	c.isPostingStopped, c.isCommitmentHidden = false, false
 	for _, expected := range []audit.Suspension{audit.SuspensionOverdue, ""} {
-		m.log.status.IsReceivingValues = expected == ""
+		m.log.status.IsFetchingValues = expected == ""
 		c.runBlocks(3)
 		if _, suspension := m.core.Cosign(); suspension != expected {
-			t.Fatalf("suspension is %q with IsReceivingValues %t; expected %q", suspension, m.log.status.IsReceivingValues, expected)
+			t.Fatalf("suspension is %q with IsFetchingValues %t; expected %q", suspension, m.log.status.IsFetchingValues, expected)
 		}
 	}
 }

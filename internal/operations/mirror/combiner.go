@@ -1,11 +1,13 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -36,11 +38,13 @@ func (c *valueCombiner) callNode(ctx context.Context, endpoint protocol.Endpoint
 	if page.Records = page.Records[:1]; hasValue(&page.Records[0].Write) {
 		var value atomic.Pointer[protocol.Bytes]
 		if c.CallEach(ctx, slices.Concat(c.ListSources()), 1, func(source follow.Source) error {
-			fetched, err := fetchValue(source, &page.Records[0].Write)
-			if err == nil {
-				value.Store(&fetched)
+			record := &page.Records[0].Write
+			fetched, err := source.FetchValues(&values.Missing{KeyHash: protocol.HashKey(record.Key)})
+			if len(fetched) == 0 || protocol.HashBytes(fetched[0]) != record.ValueHash {
+				return cmp.Or(err, follow.SourceErrorf("it lacks the value"))
 			}
-			return err
+			value.Store(&fetched[0])
+			return nil
 		}) != nil {
 			return err
 		}

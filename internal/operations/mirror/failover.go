@@ -121,7 +121,7 @@ func (f Failover) newPacedSource(ctx context.Context, endpoint protocol.Endpoint
 // A server answers CodeUnavailable for a lost value too, so a request for the empty end of the listing shows whether it still serves.
 func (s *PacedSource) ConcernsFirstValue(err error) bool {
 	return !isTimeout(err) && !protocol.HasCode(err, protocol.CodeOverloaded) &&
-		s.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil
+		s.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: follow.DecrementHash(protocol.Hash{})}, new(protocol.RecordsResponse)) == nil
 }
 
 // RequestCreditBytes is the progress that counts for an answer without data. It pays for the round trip.

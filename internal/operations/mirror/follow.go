@@ -12,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -83,12 +84,18 @@ func (m *Mirror) followLog(ctx context.Context, remote *Remote, onStatus func(St
 }
 
 func (m *Mirror) getStatus(log *contract.LogState) Status {
-	audited, isVerifying := m.Store.GetStatus(), !m.hasVerifiedValues.Load()
+	audited, isVerifying := m.Store.GetStatus(), !m.Store.GetInventory().IsVerified() || m.Store.NeedsInitialState()
+	damagedCount := m.Store.GetInventory().CountItems(func(*values.Item) bool { return true })
 	return Status{
 		Generation: m.Log.Generation, AuditedSize: audited.Head.Size, KeyCount: audited.KeyCount, Size: m.GetHead().Size,
 		SavedSize: log.Progress.Saved.Size, PendingBytes: m.pending.byteCount, Convicted: log.Progress.Convicted, AsOf: m.GetAsOf(),
-		DamagedValueCount: m.damagedValueCount.Load(), isVerifying: isVerifying, isIncomplete: m.CheckComplete() != nil,
+		DamagedValueCount: int64(damagedCount), isVerifying: isVerifying, isIncomplete: m.CheckComplete() != nil,
 	}
+}
+
+// runRepairs fetches the current values again that are damaged.
+func (m *Mirror) runRepairs(ctx context.Context, network *follow.Network) error {
+	return network.RunRepairs(ctx, &values.Repairer{Store: m.Store, Logger: m.options.Logger, GetSavedSize: m.Store.Size}, nil)
 }
 
 // follow fetches entries, and applies those that are audited, until ctx ends or checkDone returns true.

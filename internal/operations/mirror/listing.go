@@ -29,7 +29,6 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 	latestCtx, abandonLatest := context.WithCancel(ctx)
 	defer abandonLatest()
 	getSaved := func() protocol.TreeHead { return cmp.Or(r.GetFinalState().FindLog(log.ID), log).Progress.Saved }
-	listing.GetSavedSize = func() uint64 { return getSaved().Size }
 	listing.WithValues, listing.OnRecords, listing.VerifyHead = true, onRecords, func(ctx context.Context, head protocol.TreeHead) error {
 		before := getSaved()
 		saved, err := r.waitUntilSaved(ctx, log.ID, head.Size)

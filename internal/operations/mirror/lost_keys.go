@@ -27,7 +27,7 @@ func (r *Remote) FindLostKeys(ctx context.Context, keys []string) (map[string]bo
 	err := Failover{Network: network}.Run(ctx, func(source *PacedSource) error {
 		for len(hashes) > 0 {
 			var page protocol.RecordsResponse
-			err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(hashes[0]), WithValues: true}, &page)
+			err := source.Source(protocol.RouteRecords, &protocol.RecordsRequest{After: follow.DecrementHash(hashes[0]), WithValues: true}, &page)
 			switch {
 			case err != nil && !source.ConcernsFirstValue(err):
 				return err

@@ -15,7 +15,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
@@ -61,10 +60,7 @@ type Mirror struct {
 	*logCopy
 	primary, recovery *logCopy
 	// fetchedValues has those of AddValues. It and recovery are nil until they are needed.
-	fetchedValues     *kvstore.Store
-	damagedValueCount atomic.Int64
-	// hasVerifiedValues is set after damagedValueCount has the result of a complete scan.
-	hasVerifiedValues atomic.Bool
+	fetchedValues *kvstore.Store
 
 	options Options
 	// mutex guards logCopy, except for its Store, while the mirror follows the log.

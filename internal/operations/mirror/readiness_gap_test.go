@@ -24,9 +24,10 @@ func TestMirrorIsNotReadyWithoutAnUnsavedPage(t *testing.T) {
 	}
 	expectNoError(t, errors.Join(m.Close(), os.Remove(m.pending.chain[1].path)))
 	m = openMirror(t, options)
-	m.hasVerifiedValues.Store(true)
+	status := m.getStatus(newLogState(log, 0))
+	status.isVerifying = false
 	monitor, response := new(Monitor), httptest.NewRecorder()
-	monitor.status.Store(new(m.getStatus(newLogState(log, 0))))
+	monitor.status.Store(&status)
 	monitor.NewHandler(time.Since(m.GetAsOf())+time.Hour).ServeHTTP(response, httptest.NewRequest(http.MethodGet, node.ReadinessPath, nil))
 	if !strings.Contains(response.Body.String(), ErrIncomplete.Error()) {
 		t.Errorf("/readyz returns %q; expected %q, as an export does", response.Body, ErrIncomplete)

@@ -30,7 +30,7 @@ func (m *Mirror) getRecoveryPath() string {
 
 func (m *Mirror) openRecoveryCopy() (err error) {
 	if m.recovery == nil {
-		m.recovery, err = openCopy(m.getRecoveryPath(), directory.Options{Log: m.Log, OmitValues: true})
+		m.recovery, err = openCopy(m.getRecoveryPath(), directory.Options{Log: m.Log, MayLackValues: true})
 	}
 	if err != nil {
 		return fmt.Errorf("%s is unusable; delete it, and the command fetches its content again: %w", m.getRecoveryPath(), err)

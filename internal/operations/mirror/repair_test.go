@@ -44,6 +44,6 @@ func TestMirrorReportsAndRepairsADamagedValue(t *testing.T) {
 	defer repairs.Wait()
 	defer cancel()
 	repairs.Go(func() { _ = m.runRepairs(ctx, remote.NewNetwork(log.ID, m.options.Logger)) }) // It ends with ctx.
-	testutil.WaitUntil(t, time.Minute, "the value is reported and repaired", func() bool { return wasReported.Load() && m.damagedValueCount.Load() == 0 })
+	testutil.WaitUntil(t, time.Minute, "the value is reported and repaired", func() bool { return wasReported.Load() && m.getStatus(state).DamagedValueCount == 0 })
 	expectNoError(t, m.NewOverlay().VisitRecords(true, func(*protocol.RecordsResponse) error { return nil }))
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // pageBytes bounds a page of entries or records, unless its first item is larger.
@@ -84,20 +85,10 @@ func (s *Store) AnswerProof(request *protocol.ProofRequest, checkpoint protocol.
 	return &protocol.ProofResponse{Checkpoint: view.checkpoint, Proof: proof}, nil
 }
 
-func (s *Store) checkValuesRequest(withValues bool) error {
-	if withValues && s.options.OmitValues {
-		return protocol.Errorf(protocol.CodeNotFound, "this node does not store values")
-	}
-	return nil
-}
-
 // AnswerEntries answers RouteEntries without waiting: a Start at or beyond the
 // checkpoint gets no entries. It returns CodePruned below Status.FirstIndex, except
 // for the last entry, which verifies a listing of an idle log.
 func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
-	if err := s.checkValuesRequest(request.WithValues); err != nil {
-		return nil, err
-	}
 	view, err := s.getSignedView(checkpoint)
 	if err != nil {
 		return nil, err
@@ -105,33 +96,37 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
 		return nil, view.state.makePrunedError(request.Start)
 	}
-	return view.buildEntriesPage(s.blobs, request, view.dataset.scanEntries)
+	return s.buildEntriesPage(view, request, view.dataset.scanEntries)
 }
 
-// buildEntriesPage takes the entries from scan, which works like scanEntries.
-func (v signedView) buildEntriesPage(blobs values.BlobStore, request *protocol.EntriesRequest,
-	scan func(begin, end uint64, visit func(uint64, *storedEntry) error) error,
-) (*protocol.EntriesResponse, error) {
+func (s *Store) buildEntriesPage(v signedView, request *protocol.EntriesRequest, scan entryScanner) (*protocol.EntriesResponse, error) {
 	response := &protocol.EntriesResponse{Checkpoint: v.checkpoint}
 	end, byteCount := min(v.checkpoint.Size, v.state.Head.Size, request.Start+protocol.MaxPageItems), 0
-	var values []pageValue
-	err := scan(request.Start, end, func(index uint64, stored *storedEntry) error {
+	var items []pageValue
+	err := scan(request.Start, end, func(index uint64, stored *storedEntry) (err error) {
+		item := pageValue{stored: stored.value}
+		if request.WithValues || (request.WithInlineValues && s.options.MayLackValues) {
+			if item, err = v.dataset.makePageValue(index, stored); err != nil {
+				return err
+			}
+		}
 		if byteCount += len(stored.encoded); request.WithValues {
-			byteCount += int(stored.value.length)
+			byteCount += int(item.stored.length)
+		} else if request.WithInlineValues {
+			byteCount += len(item.stored.inline)
 		}
 		if byteCount > pageBytes && index > request.Start {
 			return errStopScan
 		}
-		response.Entries = append(response.Entries, stored.encoded)
-		if err := v.dataset.checkLeafHash(index, stored); err != nil || !request.WithValues {
-			return err
+		if response.Entries = append(response.Entries, stored.encoded); request.WithValues {
+			items = append(items, item)
+		} else if request.WithInlineValues {
+			response.Values = append(response.Values, item.stored.inline)
 		}
-		entry, err := decodeEntry(index, stored)
-		values = append(values, pageValue{entry.Write, stored.value})
-		return err
+		return v.dataset.checkLeafHash(index, stored)
 	})
-	if err == nil && len(values) > 0 {
-		if response.Values, err = loadPageValues(blobs, values); len(response.Values) > 0 {
+	if err == nil && len(items) > 0 {
+		if response.Values, err = s.loadPageValues(s.blobs, items); len(response.Values) > 0 {
 			response.Entries, err = response.Entries[:len(response.Values)], nil // The next page has any error.
 		}
 	}
@@ -150,24 +145,25 @@ func (v signedView) buildEntriesPage(blobs values.BlobStore, request *protocol.E
 
 // AnswerRecords answers RouteRecords. The next page starts after the key hash of the last record.
 func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
-	if err := s.checkValuesRequest(request.WithValues); err != nil {
-		return nil, err
-	}
+	return s.buildRecordsPage(request, wire.MaxUint)
+}
+
+// buildRecordsPage lists the records at log size size, or the latest ones if the log is smaller.
+func (s *Store) buildRecordsPage(request *protocol.RecordsRequest, size uint64) (*protocol.RecordsResponse, error) {
 	blobs := s.blobs
 	if shared, isShared := blobs.(values.SharedBlobStore); isShared { // A restore takes a listed value as stored.
 		blobs = uncachedBlobs{shared}
 	}
-	return s.buildRecordsPage(blobs, request, func(*storedRecord) (bool, error) { return true, nil })
-}
-
-// buildRecordsPage lists each record for which substitute, which may change it, returns true.
-func (s *Store) buildRecordsPage(blobs values.BlobStore, request *protocol.RecordsRequest, substitute func(*storedRecord) (bool, error)) (*protocol.RecordsResponse, error) {
 	const registrationBytes = 256 // apart from the publisher's name, which is part of the record's key
 	listed, response, byteCount := s.current.Load(), new(protocol.RecordsResponse), 0
-	var values []pageValue
+	var items []pageValue
 	err := listed.scanRecords(&request.After, func(_ *protocol.Hash, record storedRecord) error {
-		if isListed, err := substitute(&record); err != nil || !isListed {
+		if exists, err := listed.revertRecord(&record, size); err != nil || !exists {
 			return err
+		} else if request.WithValues {
+			if err := listed.resolveValue(&record.write, &record.value); err != nil {
+				return err
+			}
 		}
 		if byteCount += 2 * (len(record.write.Key) + registrationBytes); request.WithValues {
 			byteCount += int(record.value.length)
@@ -176,13 +172,15 @@ func (s *Store) buildRecordsPage(blobs values.BlobStore, request *protocol.Recor
 			return errStopScan
 		}
 		if response.Records = append(response.Records, protocol.WriteWithValue{Write: record.write}); request.WithValues {
-			values = append(values, pageValue{&record.write, record.value})
+			if items = append(items, pageValue{&record.write, record.value}); record.value.isAbsent(&record.write) {
+				return errStopScan
+			}
 		}
 		return nil
 	})
-	if len(values) > 0 {
+	if len(items) > 0 {
 		var loaded []protocol.Bytes
-		if loaded, err = loadPageValues(blobs, values); len(loaded) > 0 {
+		if loaded, err = s.loadPageValues(blobs, items); len(loaded) > 0 {
 			response.Records, err = response.Records[:len(loaded)], nil // The next page has any error, also that of the scan.
 		}
 		for position, value := range loaded {

@@ -78,11 +78,13 @@ func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) er
 // stageWrite stages an entry whose write passed checkWrite. encoded is nil if the state root is not known yet.
 func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *preparedWrite, value []byte) error {
 	write, leaf := entry.Write, prepared.leaf
-	storedValue, err := a.store.storeValue(write, value)
+	storedValue, err := putValue(a.store.blobs, write, value)
 	if err != nil {
 		return err
+	} else if prepared.substitute.isBlob() {
+		storedValue = prepared.substitute
 	} else if prepared.reference != nil {
-		storedValue.length = prepared.reference.ValueBytes
+		storedValue.length, storedValue.inline = prepared.reference.ValueBytes, prepared.reference.Certificate
 	}
 	stored := storedEntry{encoded: encoded, previous: links{leaf.EntryLink.Get(), leaf.SkipLink.Get()}, value: storedValue}
 	if a.next.hasValues {
@@ -200,6 +202,7 @@ func (a *appender) putEntries(changes *batch, firstIndex uint64) []storedEntry {
 		a.current.keyspace.putRegistration(changes, staged.entry.Write)
 		if staged.stored.value.isBlob() {
 			a.current.keyspace.putBlobReference(changes, &staged.leaf.KeyHash, new(staged.getRecord()))
+			a.store.expectBlob(a.current, staged.entry.Write, staged.stored.value, firstIndex+uint64(position)+1)
 		}
 	}
 	a.current.logKeyspace.putEntries(changes, firstIndex, entries)

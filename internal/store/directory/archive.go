@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -72,7 +73,7 @@ func (s *Store) checkCopiedEntry(index uint64, stored *storedEntry) error {
 	}
 	if value := stored.value; !value.isBlob() {
 		return checkValue(entry.Write, value.inline)
-	} else if len(value.inline) > 0 || entry.Write.Tombstone {
+	} else if len(value.inline) > api.MaxCertificateBytes || entry.Write.Tombstone {
 		return fmt.Errorf("value has length %d and %d inline bytes", value.length, len(value.inline))
 	}
 	return nil
@@ -84,7 +85,7 @@ func (s *Store) AnswerArchivedEntries(archive Archive, request *protocol.Entries
 	if err != nil {
 		return nil, err
 	}
-	return view.buildEntriesPage(s.blobs, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) (err error) {
+	return s.buildEntriesPage(view, request, func(begin, end uint64, visit func(uint64, *storedEntry) error) (err error) {
 		for index := begin; index < min(end, archive.first+ArchiveEntries) && err == nil; index++ {
 			err = visit(index, &archive.entries[index-archive.first])
 		}

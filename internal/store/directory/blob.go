@@ -1,7 +1,7 @@
 package directory
 
 import (
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"fmt"
 
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,11 +15,30 @@ type uncachedBlobs struct{ values.SharedBlobStore }
 
 func (b uncachedBlobs) Get(hash protocol.Hash) ([]byte, error) { return b.GetStored(hash) }
 
-// openBlobStore opens the blobs of the store at storePath. share is Options.ShareBlobs. A failed Put fails every later sync of database.
-func openBlobStore(database *database, fileSystem vfs.FS, storePath string, share func(values.BlobStore) values.SharedBlobStore) (values.BlobStore, error) {
-	local, err := values.OpenFiles(fileSystem, fileSystem.PathJoin(storePath, "blobs"), func(err error) { database.blobFailure.CompareAndSwap(nil, &err) })
-	if err != nil || share == nil {
-		return local, err
+// BlobDirectoryName is the directory of the blobs within Options.Path.
+const BlobDirectoryName = "blobs"
+
+// DamagedBlobError says that the local file of a blob is missing or has other content.
+type DamagedBlobError struct {
+	Hash  protocol.Hash
+	cause error
+}
+
+func (e *DamagedBlobError) Error() string { return e.cause.Error() }
+
+func (e *DamagedBlobError) Unwrap() error { return e.cause }
+
+// openBlobs sets files and blobs. A failed Put fails every later sync of the database.
+func (s *Store) openBlobs() (err error) {
+	s.files, err = values.OpenFiles(s.options.FileSystem, s.database.joinPath(BlobDirectoryName), func(hash protocol.Hash, err error) {
+		if err != nil {
+			s.database.blobFailure.CompareAndSwap(nil, new(fmt.Errorf("write blob %s: %w", hash, err)))
+		} else {
+			s.inventory.RemoveBlob(hash)
+		}
+	})
+	if s.blobs = s.files; err == nil && s.options.ShareBlobs != nil {
+		s.blobs = s.options.ShareBlobs(s.files)
 	}
-	return share(local), nil
+	return err
 }

@@ -69,9 +69,16 @@ func (s *Store) activate(next *dataset, changes *batch) error {
 	if err := next.commit(changes, next.state.Load(), true); err != nil {
 		return err
 	}
+	var unscannedSize uint64
+	if s.options.MayLackValues {
+		unscannedSize = max(1, next.state.Load().Head.Size)
+	}
+	// The first call precedes the new log size. The second discards what a repair has found in the previous dataset meanwhile.
+	s.inventory.Reset(unscannedSize)
 	if previous := s.current.Swap(next); previous != nil {
 		previous.free()
 	}
+	s.inventory.Reset(unscannedSize)
 	return nil
 }
 
@@ -181,7 +188,7 @@ func (s *Store) checkInlineValue(record *storedRecord) error {
 	if value.isBlob() != (value.length != uint64(len(value.inline))) || value.length > protocol.MaxValueBytes {
 		return corruptf("value of key %q has length %d and %d inline bytes", write.Key, value.length, len(value.inline))
 	}
-	if s.options.OmitValues || value.isBlob() {
+	if (s.options.MayLackValues && value.isAbsent(write)) || value.isBlob() {
 		return nil
 	}
 	_, err := loadValue(s.blobs, write, value)

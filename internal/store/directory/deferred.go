@@ -40,6 +40,8 @@ type deferredRecords struct {
 	scannedSize uint64
 	// stepBytes is the size of the entries and values that were scanned since the latest step.
 	stepBytes uint64
+	// listing is the result of getListingIndex since the latest step, or nil.
+	listing *deferredRecords
 }
 
 // deferredWrite has the position of a write's entry in the commit log. Positions ascend with the entries' indexes.
@@ -89,6 +91,16 @@ func (d *deferredRecords) clone(scanEntries entryScanner) *deferredRecords {
 		copied.partitions[index] = partition{source.sorted, slices.Clip(source.recent)}
 	}
 	return copied
+}
+
+// getListingIndex returns a copy of d for listings. They extend it to the end of the log, and a step stores all that its index has.
+func (d *deferredRecords) getListingIndex() *deferredRecords {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.listing == nil {
+		d.listing = d.clone(d.scanEntries)
+	}
+	return d.listing
 }
 
 // extend adds the entries below size, until isDone, which may be nil, returns true. The caller holds mutex.
@@ -193,7 +205,7 @@ func (d *dataset) scanRecords(after *protocol.Hash, visit func(keyHash *protocol
 		return err
 	}
 	defer d.database.release()
-	return d.deferred.scan(d.database.scan, d.state.Load().Head.Size, append(d.keyspace.makeHashKey(kindRecord, after), 0), func(key, value []byte) error {
+	return d.deferred.getListingIndex().scan(d.database.scan, d.state.Load().Head.Size, append(d.keyspace.makeHashKey(kindRecord, after), 0), func(key, value []byte) error {
 		var record storedRecord
 		if err := decodeStored(key, value, &record); err != nil {
 			return err

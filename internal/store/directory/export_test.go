@@ -38,12 +38,6 @@ func (s *Store) FinishBackgroundWork() error {
 	return s.storeRecords(s.current.Load(), s.Size(), 0)
 }
 
-// FinishBackgroundWork is that of Store for a journal that is entirely saved.
-func (v *ValueStore) FinishBackgroundWork() error {
-	defer v.database.waitForCompactions()
-	return v.Compact(v.GetStatus().Size, 0)
-}
-
 func (d *database) waitForCompactions() {
 	for d.pebble.Metrics().Compact.NumInProgress > 0 {
 		time.Sleep(10 * time.Millisecond)

@@ -44,7 +44,7 @@ func openStore(t testing.TB, options Options) *Store {
 
 func openFollower(t testing.TB, omitValues bool) *Store {
 	options := makeOptions()
-	options.OmitValues = omitValues
+	options.MayLackValues = omitValues
 	return openStore(t, options)
 }
 
@@ -161,7 +161,7 @@ func (f *fixture) checkRecords(store *Store) {
 		testutil.RequireNoError(f.t, store.LoadBlob(&lookup))
 		testutil.RequireNoError(f.t, lookup.Proof.Verify(f.entries[len(f.entries)-1].StateRoot, key))
 		expected, exists := f.records[key]
-		if store.options.OmitValues {
+		if store.options.MayLackValues && len(lookup.Value) == 0 {
 			expected.Value = nil
 		}
 		if record := lookup.Proof.Record; (record != nil) != exists || (exists && *record != expected.Write) || !bytes.Equal(lookup.Value, expected.Value) {
@@ -187,7 +187,7 @@ func fetchPage(t testing.TB, source, follower *Store) *protocol.EntriesResponse 
 	if checkpoint.Size == 0 {
 		checkpoint = signHead(source)
 	}
-	response, err := source.AnswerEntries(&protocol.EntriesRequest{Start: follower.Size(), WithValues: !follower.options.OmitValues}, checkpoint)
+	response, err := source.AnswerEntries(&protocol.EntriesRequest{Start: follower.Size(), WithValues: !follower.options.MayLackValues}, checkpoint)
 	testutil.RequireNoError(t, err)
 	return copyMessage(t, response)
 }

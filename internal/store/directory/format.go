@@ -47,6 +47,7 @@ const (
 	kindSegment       = 'e' // index of the last entry: segment or segmentReference
 	kindRegistration  = 'g' // key hash, version: protocol.Write
 	kindHashBase      = 'h' // nothing: the protocol.Frontier of the part of state.base whose hashes are still missing
+	kindLateValue     = 'l' // key hash, version: lateValue
 	kindRotation      = 'p' // nothing: rotation
 	kindRecord        = 'r' // key hash: storedRecord
 	kindTile          = 't' // tile level, tile index: tileHashes
@@ -79,7 +80,7 @@ type state struct {
 	// gaps are in ascending order. Copies of a state share them, so they are never modified.
 	gaps  []gap
 	logID protocol.Hash
-	// hasValues is false for a store that holds no values.
+	// hasValues is false for a store with Options.MayLackValues.
 	hasValues bool
 	// base is the part of the log that a bootstrap skipped.
 	base protocol.Frontier
@@ -108,7 +109,7 @@ func (s *state) Code(c *wire.Codec) {
 }
 
 // storedValue is a value of at most MaxInlineValueBytes, or the length of one in the blob store.
-// It is zero for a tombstone and in a store without values.
+// It is zero for a tombstone and for an absent value.
 type storedValue struct {
 	length uint64
 	inline []byte
@@ -159,7 +160,7 @@ type storedEntry struct {
 	encoded protocol.Bytes
 	// previous holds the links of the written key before this entry.
 	previous links
-	// previousRecordHash is zero for a new key, a tick, and in a store without values. It links a snapshot to an audited state.
+	// previousRecordHash is zero for a new key, a tick, and with Options.MayLackValues. It links a snapshot to an audited state.
 	previousRecordHash protocol.Hash
 	value              storedValue
 	// position is that of the entry in the commit log, or 0 if it is in a segment. It is not encoded.

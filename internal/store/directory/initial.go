@@ -36,7 +36,7 @@ type InitialStateWriter struct {
 	hasValues bool
 }
 
-// NewInitialStateWriter starts a file. Aggregators need no values.
+// NewInitialStateWriter starts a file. Aggregators fetch the values that it lacks.
 func NewInitialStateWriter(output io.Writer, hasValues bool) *InitialStateWriter {
 	w := &InitialStateWriter{bufio.NewWriterSize(output, streamBufferBytes), hasValues}
 	_ = w.writeMessage(&initialStateHeader{initialStateMagic, hasValues}) // a bufio.Writer repeats its first error
@@ -91,7 +91,7 @@ func (s *Store) readInitialState(input io.Reader) error {
 	if err := readMessage(input, &header); err != nil {
 		return err
 	}
-	if !header.hasValues && !s.options.OmitValues {
+	if !header.hasValues && !s.options.MayLackValues {
 		return errors.New("it has no values, so it suits only an aggregator")
 	}
 	loader, err := s.NewLoader()

@@ -48,12 +48,15 @@ func (l *Loader) Add(write *protocol.Write, value []byte) error {
 	if known := l.versions.Find(&leaf.KeyHash); known != nil && known.Version >= write.Version {
 		return nil
 	}
-	if !store.options.OmitValues {
-		if err := checkValue(write, value); err != nil {
-			return wrongData(err)
-		}
+	var stored storedValue
+	var err error
+	if store.options.MayLackValues && len(value) == 0 {
+		stored, err = store.findStoredValue(write, &leaf.KeyHash) // The node may have reported that it holds this value.
+	} else if err = checkValue(write, value); err != nil {
+		return wrongData(err)
+	} else {
+		stored, err = putValue(store.blobs, write, value)
 	}
-	stored, err := store.storeValue(write, value)
 	if err != nil {
 		return err
 	}

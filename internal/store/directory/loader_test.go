@@ -16,7 +16,7 @@ func loadRecords(t *testing.T, source, target *Store, betweenPages func(*protoco
 	loader, err := target.NewLoader()
 	testutil.RequireNoError(t, err)
 	t.Cleanup(loader.Close)
-	for request := (protocol.RecordsRequest{WithValues: !target.options.OmitValues}); ; {
+	for request := (protocol.RecordsRequest{WithValues: !target.options.MayLackValues}); ; {
 		page, err := source.AnswerRecords(&request)
 		testutil.RequireNoError(t, err)
 		if len(page.Records) == 0 {

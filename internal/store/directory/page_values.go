@@ -18,21 +18,22 @@ type pageValue struct {
 	stored storedValue
 }
 
-// blobLoadError names the blob at which a page ended.
-type blobLoadError struct {
-	error
-	hash protocol.Hash
+func (d *dataset) makePageValue(index uint64, stored *storedEntry) (pageValue, error) {
+	entry, err := decodeEntry(index, stored)
+	item := pageValue{entry.Write, stored.value}
+	if err == nil && item.write != nil {
+		err = d.resolveValue(item.write, &item.stored)
+	}
+	return item, err
 }
 
-func (e blobLoadError) Unwrap() error { return e.error }
-
 // loadPageValues returns the checked values of the leading items, and the error of the first item that it cannot load.
-func loadPageValues(blobs values.BlobStore, items []pageValue) ([]protocol.Bytes, error) {
+func (s *Store) loadPageValues(blobs values.BlobStore, items []pageValue) ([]protocol.Bytes, error) {
 	loaded, errs := make([]protocol.Bytes, len(items)), make([]error, len(items))
 	_, isShared := blobs.(values.SharedBlobStore)
 	var hasFailed atomic.Bool
 	loadItem := func(index int) error {
-		if loaded[index], errs[index] = loadValue(blobs, items[index].write, items[index].stored); errs[index] != nil {
+		if loaded[index], errs[index] = s.loadHeldValue(blobs, items[index].write, items[index].stored); errs[index] != nil {
 			hasFailed.Store(true)
 		}
 		return errs[index]
@@ -51,9 +52,7 @@ func loadPageValues(blobs values.BlobStore, items []pageValue) ([]protocol.Bytes
 	}
 	_ = loads.Wait() // errs has the errors in the page's order.
 	for index, err := range errs {
-		if err != nil && items[index].stored.isBlob() {
-			return loaded[:index], blobLoadError{err, items[index].write.ValueHash}
-		} else if err != nil {
+		if err != nil {
 			return loaded[:index], err
 		}
 	}

@@ -19,6 +19,8 @@ type preparedWrite struct {
 	valueErr error
 	// reference, if set, stands for the value.
 	reference *valueref.Reference
+	// substitute, if it is a blob, is stored in place of the value.
+	substitute storedValue
 	// isAuthorized is true if, before the batch, the write passes the transition rule apart from its version.
 	isAuthorized bool
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // Prune drops the entries below belowIndex, the superseded values that they
@@ -32,7 +33,12 @@ func (s *Store) Prune(belowIndex uint64) error {
 	if err := s.database.deleteFiles(files); err != nil {
 		return err
 	}
-	if err := s.deleteBlobReferences(); err != nil {
+	scanned := s.current.Load()
+	firstIndex, replacedSize := scanned.state.Load().FirstIndex, uint64(wire.MaxUint)
+	if s.options.MayLackValues {
+		replacedSize = firstIndex // A later write may not be saved yet.
+	}
+	if _, err := s.deleteBlobReferences(scanned, s.database.newBatch(), firstIndex, replacedSize); err != nil {
 		return err
 	}
 	hashes, err := s.blobs.List()
@@ -64,38 +70,31 @@ func (r blobReference) getValueHash() protocol.Hash { return protocol.Hash(r[2:]
 func (r blobReference) getKeyHash() *protocol.Hash  { return (*protocol.Hash)(r[2+32:]) }
 func (r blobReference) getVersion() uint64          { return binary.BigEndian.Uint64(r[2+32+32:]) }
 
-// deleteBlobReferences drops the references of superseded writes whose entries are pruned.
-func (s *Store) deleteBlobReferences() error {
-	scanned, changes := s.current.Load(), s.database.newBatch()
-	firstIndex := scanned.state.Load().FirstIndex
-	begin, end := scanned.keyspace.getKindBounds(kindBlobReference)
-	err := s.database.scan(begin, end, func(key, value []byte) error {
-		var position links
-		if err := decodeStored(key, value, &position); err != nil || position.entry > firstIndex {
-			return err
-		}
-		if len(key) != blobReferenceBytes {
-			return corruptf("blob reference has database key %x", key)
-		}
-		reference := blobReference(bytes.Clone(key))
-		return s.runReader(func(current *dataset) error {
-			if leaf := current.trie.Find(reference.getKeyHash()); current == scanned && leaf != nil && leaf.Version > reference.getVersion() {
-				changes.delete(reference)
-			}
+// deleteBlobReferences commits changes with the deletion of the references of those among the first entrySize
+// entries that the first replacedSize entries have replaced. It returns the hashes of their blobs.
+func (s *Store) deleteBlobReferences(scanned *dataset, changes *batch, entrySize, replacedSize uint64) (released []protocol.Hash, err error) {
+	err = s.scanBlobReferences(scanned, nil, func(reference blobReference, position links) error {
+		if position.entry > entrySize {
 			return nil
-		})
+		}
+		isReplaced, err := s.isReplacedAt(scanned, reference.getKeyHash(), reference.getVersion(), replacedSize)
+		if isReplaced {
+			changes.delete(reference)
+			released = append(released, reference.getValueHash())
+		}
+		return err
 	})
 	if err != nil || changes.pebble.Empty() {
-		return err
+		return nil, err
 	}
 	// The writes that superseded these values must be durable before any blob is deleted.
-	return s.runWriter(func(*dataset) error { return s.database.commit(changes, true) })
+	return released, s.runWriter(func(*dataset) error { return s.database.commit(changes, true) })
 }
 
 func (s *Store) deleteUnusedBlobs(hashes []protocol.Hash) error {
 	for _, hash := range hashes {
 		if err := s.runWriter(func(current *dataset) error {
-			if s.isStaging || s.snapshotCount > 0 {
+			if s.isStaging || s.snapshotCount > 0 || s.inventory.IsMissing(hash) { // The blob of an absent value precedes its reference.
 				return nil
 			}
 			return s.deleteBlobIfUnused(current, hash)

@@ -77,8 +77,15 @@ func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, looku
 		lookup.record, value = record.write, record.value
 	}
 	lookup.record.Key, lookup.Proof.Record = key, &lookup.record
-	if lookup.Value = append(lookup.Value, value.inline...); value.isBlob() {
+	if s.options.MayLackValues {
+		if err := current.resolveValue(&lookup.record, &value); err != nil {
+			return err
+		}
+	}
+	if value.isBlob() {
 		lookup.BlobBytes = int(value.length)
+	} else {
+		lookup.Value = append(lookup.Value, value.inline...)
 	}
 	if registration := current.registry.findRegistration(&lookup.record); registration != nil {
 		lookup.endorsement = registration.GetEndorsement()
@@ -111,7 +118,7 @@ func (s *Store) LoadBlob(lookup *Lookup) error {
 	if lookup.BlobBytes == 0 {
 		return nil
 	}
-	value, err := loadValue(s.blobs, &lookup.record, storedValue{length: uint64(lookup.BlobBytes)})
+	value, err := s.loadHeldValue(s.blobs, &lookup.record, storedValue{length: uint64(lookup.BlobBytes)})
 	if err == nil {
 		lookup.Value, lookup.BlobBytes = value, 0
 	}

@@ -34,31 +34,32 @@ func (f *fixture) runUntilPowerLoss(image crashImage, omitValues bool) crashImag
 	t := f.t
 	recorder := &crashRecorder{disk: image.disk, period: 60, random: rand.New(rand.NewPCG(f.random.Uint64(), 1))}
 	recorder.syncedSize.Store(image.syncedSize)
-	store, values := openRotatingStores(t, errorfs.Wrap(image.disk, errorfs.InjectorFunc(recorder.recordImage)), omitValues)
-	if size := min(store.Size(), values.GetStatus().Size); size < image.syncedSize {
+	options := makeRotatingOptions()
+	options.FileSystem, options.MayLackValues = errorfs.Wrap(image.disk, errorfs.InjectorFunc(recorder.recordImage)), omitValues
+	store := openStore(t, options)
+	if size := store.Size(); size < image.syncedSize {
 		t.Fatalf("recovered size is %d; expected at least %d", size, image.syncedSize)
 	}
 	for range 4 {
 		f.appendSmallWrites(1 + f.random.IntN(80))
 		f.sequence(f.drawWrite(), f.drawWrite(), f.drawWrite())
-		replayAll(t, f.store, store)
-		for start := values.GetStatus().Size; start < store.Size(); start = values.GetStatus().Size {
-			page, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: start, WithValues: true}, signHead(f.store))
+		for store.Size() < f.store.Size() {
+			page, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: store.Size(), WithValues: true}, signHead(f.store))
 			testutil.RequireNoError(t, err)
-			_, err = values.Append(start, page)
+			_, err = store.Replay(page, Commit{})
 			testutil.RequireNoError(t, err)
 		}
 		switch savedSize := recorder.syncedSize.Load(); f.random.IntN(5) {
 		case 0:
-			testutil.RequireNoError(t, errors.Join(store.Prune(savedSize), values.Compact(savedSize, savedSize)))
+			testutil.RequireNoError(t, store.Prune(savedSize))
 		case 1:
-			testutil.RequireNoError(t, values.Compact(savedSize, 0))
+			testutil.RequireNoError(t, store.DeleteReplacedValues(savedSize))
 		case 2, 3:
-			testutil.RequireNoError(t, errors.Join(store.Sync(), values.Sync()))
+			testutil.RequireNoError(t, store.Sync())
 			recorder.syncedSize.Store(store.Size())
 		}
 		if f.random.IntN(2) == 0 {
-			f.checkListing(values.AnswerRecords)
+			f.checkListing(store.AnswerRecords)
 		}
 		f.checkRecords(store)
 		testutil.RequireNoError(t, store.runReader(func(current *dataset) (err error) {
@@ -69,7 +70,7 @@ func (f *fixture) runUntilPowerLoss(image crashImage, omitValues bool) crashImag
 			return err
 		}))
 	}
-	testutil.RequireNoError(t, errors.Join(values.Close(), store.Close()))
+	testutil.RequireNoError(t, store.Close())
 	images := append(recorder.takeImages(), crashImage{image.disk, recorder.syncedSize.Load()})
 	return images[f.random.IntN(len(images))]
 }

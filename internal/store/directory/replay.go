@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -17,6 +18,9 @@ var (
 	// ErrOtherBranch means that a validly signed checkpoint is not on one log with the stored entries.
 	ErrOtherBranch = errors.New("checkpoint is on another branch of the log")
 )
+
+// ErrMissingValue means that a page lacks a value that Options.GetOptionalValuesSize requires. The store has the entries before it.
+var ErrMissingValue = errors.New("the page has neither the value of a write nor a valid certificate")
 
 // wrongData does not wrap cause, whose error code or ErrCorrupt would describe a local fault.
 func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, cause.Error()) }
@@ -109,10 +113,12 @@ type page struct {
 	start uint64
 	// nodes holds the proof's nodes.
 	nodes protocol.PartialTree
+	// missingValueErr is set if the last staged entry lacks its value. It is staged only so that it is evidence if it is invalid.
+	missingValueErr error
 }
 
 // Replay appends the entries of response, which answers a request with Start
-// equal to Size, and with values unless the store omits them. It checks every
+// equal to Size, and with the values that the store needs. It checks every
 // signature, the transition rule and every state root. At the first invalid
 // entry it stores the entries before it and returns the evidence. A response
 // without entries changes nothing, but its checkpoint is still compared with the log.
@@ -142,6 +148,8 @@ func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *pr
 		}
 		if err := appender.replayPage(verified, commit.Sync); err != nil || len(appender.entries) == len(response.Entries) {
 			return err
+		} else if verified.missingValueErr != nil {
+			return verified.missingValueErr
 		}
 		invalid, err = s.buildInvalidEntry(current, verified)
 		return err
@@ -183,7 +191,7 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	if local.hasValues && len(response.Values) != len(response.Entries) {
 		return nil, wrongData(fmt.Errorf("response has %d values; expected %d", len(response.Values), len(response.Entries)))
 	}
-	verified := &page{response, start, protocol.PartialTree{}}
+	verified := &page{DecodedPage: response, start: start, nodes: protocol.PartialTree{}}
 	verified.nodes.AddProof(proven)
 	return verified, nil
 }
@@ -192,12 +200,12 @@ func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 func (a *appender) stagePage(page *page) error {
 	entries := page.entries
 	getValue := func(offset int) []byte {
-		if !a.next.hasValues {
+		if offset >= len(page.Values) {
 			return nil
 		}
 		return page.Values[offset]
 	}
-	prepared := a.prepareWrites(len(entries), a.next.hasValues, func(offset int) (*protocol.Write, []byte) {
+	prepared := a.prepareWrites(len(entries), true, func(offset int) (*protocol.Write, []byte) {
 		return entries[offset].Write, getValue(offset)
 	})
 	for offset := range entries {
@@ -209,14 +217,33 @@ func (a *appender) stagePage(page *page) error {
 		if a.checkWrite(entry.Write, &prepared[offset]) != nil {
 			break
 		}
-		if err := prepared[offset].valueErr; err != nil {
+		value := getValue(offset)
+		if err := prepared[offset].valueErr; err != nil && a.next.hasValues {
 			return wrongData(err)
+		} else if err != nil {
+			prepared[offset].substitute, page.missingValueErr = a.findSubstitute(entry.Write, value)
+			value = nil
 		}
-		if err := a.stageWrite(entry, page.Entries[offset], &prepared[offset], getValue(offset)); err != nil {
+		if err := a.stageWrite(entry, page.Entries[offset], &prepared[offset], value); err != nil || page.missingValueErr != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// findSubstitute returns what the next entry stores in place of the value of write, for which its page has received.
+func (a *appender) findSubstitute(write *protocol.Write, received []byte) (storedValue, error) {
+	options, index := &a.store.options, a.getNextIndex()
+	if options.VerifyCertificate != nil && len(received) > 0 && len(received) <= api.MaxCertificateBytes {
+		if valueBytes, err := options.VerifyCertificate(received, write, index); err == nil && MaxInlineValueBytes < valueBytes && valueBytes <= protocol.MaxValueBytes {
+			return storedValue{valueBytes, received}, nil
+		}
+	}
+	if options.GetOptionalValuesSize != nil && index >= options.GetOptionalValuesSize() {
+		return storedValue{}, fmt.Errorf("%w: entry %d", ErrMissingValue, index)
+	}
+	a.store.inventory.AddOmission(index + 1)
+	return storedValue{}, nil
 }
 
 // replayPage commits the valid prefix of page, which it leaves in a.entries.
@@ -230,11 +257,14 @@ func (a *appender) replayPage(page *page, sync bool) error {
 	stateRoots, signedCount := a.updateTrie(), page.countSigned()
 	for offset, stateRoot := range stateRoots {
 		if offset == signedCount || a.entries[offset].entry.StateRoot != stateRoot {
-			a.current.trie.Undo()
-			a.truncate(offset)
-			a.updateTrie()
-			break
+			page.missingValueErr = nil
+		} else if page.missingValueErr == nil || offset < len(stateRoots)-1 {
+			continue
 		}
+		a.current.trie.Undo()
+		a.truncate(offset)
+		a.updateTrie()
+		break
 	}
 	if len(a.entries) < len(page.Entries) {
 		page.nodes.AddLeaves(page.start, page.leafHashes...)

@@ -108,21 +108,16 @@ func (s *rotationStep) putRotation(changes *batch) (recordsSize uint64) {
 	return slices.Min(s.next[:])
 }
 
-// finishStep drops the stored writes. A listing may have added later ones meanwhile.
+// finishStep drops the stored writes.
 func (d *deferredRecords) finishStep(step *rotationStep) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	for index, stored := range &step.partitions {
-		var lastPosition uint64
-		for offset := range stored.sorted {
-			lastPosition = max(lastPosition, stored.sorted[offset].position)
-		}
-		if target := &d.partitions[index]; lastPosition > 0 {
-			later := slices.DeleteFunc(slices.Concat(target.sorted, target.recent), func(write deferredWrite) bool { return write.position <= lastPosition })
-			*target = partition{recent: append([]deferredWrite(nil), later...)}
+	for index, storedSize := range &step.next {
+		if storedSize == d.scannedSize {
+			d.partitions[index] = partition{}
 		}
 	}
-	d.rotation = step.next
+	d.rotation, d.listing = step.next, nil
 }
 
 // advanceRotation takes the due steps in the background, after the writer has appended byteCount more bytes.
@@ -136,7 +131,9 @@ func (s *Store) advanceRotation(current *dataset, byteCount int) {
 
 // storeRecords is deferredRecords.store for source. It does nothing once another dataset is current.
 func (s *Store) storeRecords(source *dataset, size, requiredSize uint64) error {
-	if s.options.GetAgreedSize != nil {
+	if s.options.GetAgreedSize != nil && s.options.MayLackValues {
+		size = min(size, max(s.options.GetAgreedSize(), requiredSize))
+	} else if s.options.GetAgreedSize != nil {
 		size = min(size, max(s.options.GetAgreedSize(), requiredSize, size-min(size, maxLinkEntries)))
 	}
 	err := source.deferred.store(size, requiredSize, source.state.Load().KeyCount, func(step *rotationStep) error {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,57 +78,53 @@ func TestListingsAndSnapshotsDuringRotations(t *testing.T) {
 	f.checkRecords(reopenStore(t, f.store))
 }
 
-func openRotatingStores(t testing.TB, disk vfs.FS, omitValues bool) (*Store, *ValueStore) {
-	t.Helper()
-	options := makeRotatingOptions()
-	options.FileSystem, options.OmitValues = disk, omitValues
-	store, err := Open(options)
-	testutil.RequireNoError(t, err)
-	values, err := OpenValues(store, "values", nil)
-	testutil.RequireNoError(t, err)
-	_, err = values.AddListed(nil)
-	testutil.RequireNoError(t, err)
-	return store, values
-}
-
-// The sizes that an aggregator cosigns, or reports as held, are those that these calls have synced.
-func TestPowerLossKeepsReplayedEntriesAndSyncedValues(t *testing.T) {
+// An aggregator cosigns what Replay has synced, and a migration needs its state at the saved size.
+func TestPowerLossKeepsReplayedEntriesWithTheirValues(t *testing.T) {
 	const seed, roundCount = 71, 16
 	f, models := newFixture(t, seed), map[uint64]fixture{0: {t: t}}
 	recorder := &crashRecorder{disk: crashdisk.New(), period: 80, random: rand.New(rand.NewPCG(seed, 1))}
-	store, values := openRotatingStores(t, errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage)), true)
-	checkImage := func(disk *crashdisk.Disk, replayedSize, heldSize uint64) {
-		recovered, recoveredValues := openRotatingStores(t, disk, true)
-		size, valuesSize := recovered.Size(), recoveredValues.GetStatus().Size
-		if size < replayedSize || valuesSize < heldSize {
-			t.Fatalf("recovered %d entries and the values of %d; expected at least %d and %d", size, valuesSize, replayedSize, heldSize)
+	var savedSize atomic.Uint64
+	openOn := func(disk vfs.FS) *Store {
+		options := makeRotatingOptions()
+		options.FileSystem, options.MayLackValues, options.GetAgreedSize = disk, true, savedSize.Load
+		return openStore(t, options)
+	}
+	store := openOn(errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage)))
+	checkImage := func(disk *crashdisk.Disk, replayedSize uint64) {
+		recovered := openOn(disk)
+		if recovered.Size() < replayedSize {
+			t.Fatalf("recovered %d entries; expected at least %d", recovered.Size(), replayedSize)
 		}
-		if model, valuesModel := models[size], models[valuesSize]; size > 0 {
-			model.checkRecords(recovered)
-			valuesModel.checkListing(recoveredValues.AnswerRecords)
+		for _, size := range []uint64{min(savedSize.Load(), recovered.Size()), recovered.Size()} {
+			model := models[size]
+			model.checkListing(func(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+				return recovered.AnswerRecordsAt(&protocol.RecordsAtRequest{Size: size, RecordsRequest: *request})
+			})
 		}
-		testutil.RequireNoError(t, errors.Join(recoveredValues.Close(), recovered.Close()))
+		testutil.RequireNoError(t, recovered.Close())
 	}
 	for round := range roundCount {
 		f.appendSmallWrites(60)
+		f.sequence(f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1)))
 		start := store.Size()
 		page, err := f.store.AnswerEntries(&protocol.EntriesRequest{Start: start, WithValues: true}, signHead(f.store))
 		testutil.RequireNoError(t, err)
 		models[f.store.Size()] = fixture{t: t, records: maps.Clone(f.records), entries: f.entries}
+		savedSize.Store(start)
 		_, err = store.Replay(page, Commit{Sync: true})
 		testutil.RequireNoError(t, err)
-		checkImage(recorder.disk.CrashClone(vfs.CrashCloneCfg{}), f.store.Size(), start)
-		_, err = values.Append(start, page)
-		testutil.RequireNoError(t, errors.Join(err, values.Compact(start, 0), values.Sync()))
+		checkImage(recorder.disk.CrashClone(vfs.CrashCloneCfg{}), f.store.Size())
+		f.checkListing(store.AnswerRecords) // A listing must not make the rotation store unsaved records.
 		if recorder.syncedSize.Store(store.Size()); round%5 == 4 {
 			testutil.RequireNoError(t, store.Prune(start))
 		}
+		testutil.RequireNoError(t, errors.Join(store.DeleteReplacedValues(start), store.Sync()))
+		checkImage(recorder.disk.CrashClone(vfs.CrashCloneCfg{}), f.store.Size())
 		for _, image := range recorder.takeImages() {
-			checkImage(image.disk, image.syncedSize, image.syncedSize)
+			checkImage(image.disk, image.syncedSize)
 		}
 	}
-	if values.GetStatus().FirstIndex == 0 || values.database.log.Load().ListFiles()[0] == 0 {
-		t.Errorf("the rotation has deleted nothing of the journal %+v", values.GetStatus())
+	if hashes, err := store.blobs.List(); err != nil || len(hashes) != 2 || store.database.log.Load().ListFiles()[0] == 0 {
+		t.Errorf("the store keeps its first file of entries, or has %d blobs with error %v; expected the saved and the latest one", len(hashes), err)
 	}
-	testutil.RequireNoError(t, errors.Join(values.Close(), store.Close()))
 }

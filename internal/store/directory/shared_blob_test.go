@@ -3,8 +3,10 @@ package directory
 import (
 	"bytes"
 	"errors"
+	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/values"
@@ -38,10 +40,14 @@ func TestSnapshotDoesNotTakeALostLocalBlobAsUploaded(t *testing.T) {
 		if hashes, err := store.ListReferencedBlobs(); err != nil || !slices.Contains(hashes, write.Write.ValueHash) {
 			t.Fatalf("the %s would verify blobs %v, error %v; expected the lost one", name, hashes, err)
 		}
-		if use, err := store.FindBlobDamage(write.Write.ValueHash); err != nil || use != BlobCurrent {
-			t.Fatalf("the %s reports use %d for the lost blob, error %v; expected %d", name, use, err, BlobCurrent)
+		repairer := &values.Repairer{Store: store, Logger: slog.New(slog.DiscardHandler)}
+		stop := testutil.RunInBackground(t.Context(), t, repairer.Run)
+		testutil.WaitUntil(t, time.Minute, "the verification", store.GetInventory().IsVerified)
+		if stop(); !store.GetInventory().IsMissing(write.Write.ValueHash) {
+			t.Fatalf("the %s does not report the lost blob", name)
 		}
-		testutil.RequireNoError(t, store.RepairBlob(write.Value))
+		_, err := repairer.FetchNext(protocol.Endpoint{}, func(*values.Missing) ([]protocol.Bytes, error) { return []protocol.Bytes{write.Value}, nil })
+		testutil.RequireNoError(t, err)
 		f.checkRecords(store)
 	}
 }

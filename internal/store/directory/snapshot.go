@@ -289,15 +289,8 @@ func (s *Store) Import(source io.Reader, audit *Audit) error {
 	if err := staging.importFrames(&reader, link); err != nil {
 		return err
 	}
-	if err := staging.finish(next, nil); err != nil {
-		return err
-	}
-	s.importCount.Add(1)
-	return nil
+	return staging.finish(next, nil)
 }
-
-// GetImportCount counts the successful calls of Import since Open. Each can add references to blobs that shared storage lacks.
-func (s *Store) GetImportCount() uint64 { return s.importCount.Load() }
 
 // importFrames stages the frames up to the checksum, and passes each to link unless that is nil.
 func (t *staging) importFrames(reader *frameReader, link *linkVerifier) error {

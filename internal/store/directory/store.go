@@ -30,15 +30,19 @@ type Options struct {
 	// FileSystem defaults to the operating system's.
 	FileSystem vfs.FS
 	Log        *protocol.Log
-	// OmitValues makes a store of records and entries only, as an aggregator needs. It is fixed at creation.
-	OmitValues bool
-	// CacheBytes bounds the record and value cache. The default is DefaultCacheBytes, or the minimum with OmitValues.
+	// MayLackValues makes a store that also takes writes without their values, as an aggregator needs. It is fixed at creation.
+	MayLackValues bool
+	// GetOptionalValuesSize, if set, limits that: from this log size on, Replay needs the value of each write, or its certificate.
+	GetOptionalValuesSize func() uint64
+	// VerifyCertificate, if set, checks an availability certificate that a page has in place of a value, and returns the value's size.
+	VerifyCertificate func(encoded []byte, write *protocol.Write, entryIndex uint64) (valueBytes uint64, err error)
+	// CacheBytes bounds the record and value cache. The default is DefaultCacheBytes, or the minimum with MayLackValues.
 	CacheBytes int
 	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
 	ShareBlobs func(local values.BlobStore) values.SharedBlobStore
 	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
 	BeforeConversion func() error
-	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches.
+	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches and AnswerRecordsAt.
 	GetAgreedSize func() uint64
 	// maxPinnedBytes replaces the constant in tests.
 	maxPinnedBytes uint64
@@ -76,16 +80,18 @@ type Status struct {
 
 // Store is one log with its state.
 type Store struct {
-	options     Options
-	database    *database
-	blobs       values.BlobStore
+	options  Options
+	database *database
+	blobs    values.BlobStore
+	// files is the local part of blobs.
+	files       *values.Files
+	inventory   *values.Inventory
 	current     atomic.Pointer[dataset]
 	runningPins runningPins
 	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.
 	pinnedBytes atomic.Uint64
 	// pinLifetime is the number of entries for which a new pin lasts, unless that is below minPinEntries.
 	pinLifetime atomic.Uint64
-	importCount atomic.Uint64
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex
@@ -104,7 +110,7 @@ type Store struct {
 // and returns ErrCorrupt unless they and the log hashes match the stored roots.
 func Open(options Options) (*Store, error) {
 	options.FileSystem = cmp.Or(options.FileSystem, vfs.Default)
-	if options.CacheBytes == 0 && !options.OmitValues {
+	if options.CacheBytes == 0 && !options.MayLackValues {
 		options.CacheBytes = DefaultCacheBytes
 	}
 	options.maxPinnedBytes = cmp.Or(options.maxPinnedBytes, maxPinnedBytes)
@@ -113,15 +119,15 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, database: database, runningPins: runningPins{counts: map[protocol.Hash]int{}}}
+	store := &Store{options: options, database: database, inventory: values.NewInventory(), runningPins: runningPins{counts: map[protocol.Hash]int{}}}
 	if err := store.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open directory store %q: %w", options.Path, err), database.close())
 	}
 	return store, nil
 }
 
-func (s *Store) load() (err error) {
-	if s.blobs, err = openBlobStore(s.database, s.options.FileSystem, s.options.Path, s.options.ShareBlobs); err != nil {
+func (s *Store) load() error {
+	if err := s.openBlobs(); err != nil {
 		return err
 	}
 	var stored state
@@ -154,7 +160,7 @@ func (s *Store) load() (err error) {
 }
 
 func (s *Store) makeEmptyState(keyspace keyspace) state {
-	empty := state{keyspace: keyspace, logKeyspace: keyspace, logID: s.options.Log.ID, hasValues: !s.options.OmitValues}
+	empty := state{keyspace: keyspace, logKeyspace: keyspace, logID: s.options.Log.ID, hasValues: !s.options.MayLackValues}
 	empty.Head = new(protocol.Frontier).Head()
 	return empty
 }
@@ -163,8 +169,8 @@ func (s *Store) checkState(stored *state) error {
 	if stored.logID != s.options.Log.ID {
 		return fmt.Errorf("stored data belongs to log %s; expected log %s", stored.logID, s.options.Log.ID)
 	}
-	if stored.hasValues == s.options.OmitValues {
-		return fmt.Errorf("stored data was written with OmitValues %t; expected %t", !stored.hasValues, s.options.OmitValues)
+	if stored.hasValues == s.options.MayLackValues {
+		return fmt.Errorf("stored data was written with MayLackValues %t; expected %t", !stored.hasValues, s.options.MayLackValues)
 	}
 	return nil
 }

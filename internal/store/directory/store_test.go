@@ -222,8 +222,8 @@ func TestOpenRefusesOtherOptions(t *testing.T) {
 	f := newFixture(t, 8)
 	testutil.RequireNoError(t, f.store.Close())
 	otherLog, withoutValues := f.store.options, f.store.options
-	otherLog.Log, withoutValues.OmitValues = protocol.NewLog(protocol.LogDescriptor{Directory: "other"}, nil), true
-	for expected, options := range map[string]Options{"belongs to log": otherLog, "OmitValues": withoutValues} {
+	otherLog.Log, withoutValues.MayLackValues = protocol.NewLog(protocol.LogDescriptor{Directory: "other"}, nil), true
+	for expected, options := range map[string]Options{"belongs to log": otherLog, "MayLackValues": withoutValues} {
 		if _, err := Open(options); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected one that contains %q", err, expected)
 		}

@@ -64,7 +64,7 @@ type generator struct {
 }
 
 func newGenerator(b *testing.B, omitValues bool) *generator {
-	g := &generator{options: directory.Options{Path: b.TempDir(), Log: directory.TestLog, OmitValues: omitValues}, random: rand.New(rand.NewPCG(1, 0))}
+	g := &generator{options: directory.Options{Path: b.TempDir(), Log: directory.TestLog, MayLackValues: omitValues}, random: rand.New(rand.NewPCG(1, 0))}
 	var err error
 	g.store, err = directory.Open(g.options)
 	testutil.RequireNoError(b, err)
@@ -282,63 +282,29 @@ type streamAuditor struct {
 func (*streamAuditor) GetProgress() follow.Progress { return follow.Progress{NeedsValues: true} }
 func (a *streamAuditor) OnGrowth()                  { a.size.Update(func(size *uint64) { *size = a.store.Size() }) }
 
-// BenchmarkReplay times an aggregator from a streamed page to its sync. The CPU time includes storing and compacting the values.
+// BenchmarkReplay times an aggregator from a streamed page to its sync.
 func BenchmarkReplay(b *testing.B) {
 	g := newGenerator(b, true)
-	values, err := directory.OpenValues(g.store, b.TempDir(), nil)
-	testutil.RequireNoError(b, err)
-	_, err = values.AddListed(nil) // Ends the listing of the empty log.
-	testutil.RequireNoError(b, err)
-	b.Run("preload", func(b *testing.B) {
-		defer startCompaction(b, values)()
-		g.preload(b, func(writes []protocol.WriteWithValue, result *directory.Sequenced) {
-			var page protocol.EntriesResponse
-			for index := range writes {
-				page.Entries, page.Values = append(page.Entries, wire.Encode(&result.Results[index].Entry)), append(page.Values, writes[index].Value)
-			}
-			page.Entries, page.Values = append(page.Entries, wire.Encode(&result.Tick.Entry)), append(page.Values, nil)
-			_, err := values.Append(result.Results[0].Index, &page)
-			testutil.RequireNoError(b, err)
-		})
-	})
+	b.Run("preload", func(b *testing.B) { g.preload(b, func([]protocol.WriteWithValue, *directory.Sequenced) {}) })
 	for _, c := range writeCases {
 		b.Run(c.String(), func(b *testing.B) {
 			pages := g.makePages(b, c)
-			g.measureWrites(b, c.String(), len(pages)*c.batchWrites, func() []time.Duration { return c.streamPages(b, g.store, values, pages) })
+			g.measureWrites(b, c.String(), len(pages)*c.batchWrites, func() []time.Duration { return c.streamPages(b, g.store, pages) })
 		})
 	}
-	testutil.RequireNoError(b, values.Close())
 	b.Run("open", g.measureOpen)
 }
 
-// startCompaction compacts values as often as an aggregator does, and once more in the returned function.
-func startCompaction(b *testing.B, values *directory.ValueStore) (stop func()) {
-	ctx, cancel := context.WithCancel(b.Context())
-	compact, result := func() error { return values.Compact(math.MaxUint64, 0) }, make(chan error)
-	go func() { result <- wait.Repeat(ctx, 500*time.Millisecond, compact) }()
-	return func() {
-		cancel()
-		testutil.RequireNoError(b, <-result)
-		testutil.RequireNoError(b, values.FinishBackgroundWork())
-	}
-}
-
-func (c writeCase) streamPages(b *testing.B, store *directory.Store, values *directory.ValueStore, pages [][]byte) (latencies []time.Duration) {
-	// These stand for the server's backpressure, which keeps the Follower from dropping pages.
-	const maxUnreplayedWrites, maxUnstoredValues = 16_000, 80_000
-	defer startCompaction(b, values)()
+func (c writeCase) streamPages(b *testing.B, store *directory.Store, pages [][]byte) (latencies []time.Duration) {
+	// This stands for the server's backpressure, which keeps the Follower from dropping pages.
+	const maxUnreplayedWrites = 16_000
 	network := &follow.Network{ListSources: func() (_, _ []protocol.Endpoint) { return nil, nil }, Logger: slog.New(slog.DiscardHandler)}
 	auditor := &streamAuditor{store: store}
 	auditor.OnGrowth()
-	follower := follow.NewFollower(network, directory.TestLog, store, values, auditor)
+	follower := follow.NewFollower(network, directory.TestLog, store, auditor)
 	ctx, cancel := context.WithCancel(b.Context())
 	result, arrivals := make(chan error, 1), make(chan time.Time, min(500, maxUnreplayedWrites/c.batchWrites))
 	go func() { result <- follower.Run(ctx); cancel() }()
-	waitForValues := func(size uint64) {
-		for values.GetStatus().Size < size && ctx.Err() == nil {
-			time.Sleep(time.Millisecond)
-		}
-	}
 	firstIndex, pageEntries := store.Size(), uint64(c.batchWrites+1)
 	go func() {
 		defer close(arrivals)
@@ -346,7 +312,6 @@ func (c writeCase) streamPages(b *testing.B, store *directory.Store, values *dir
 		for index, encoded := range pages {
 			arrivals <- c.waitForTick(start, index)
 			page, pageStart := new(protocol.EntriesResponse), firstIndex+uint64(index)*pageEntries
-			waitForValues(pageStart - min(pageStart, maxUnstoredValues))
 			if err := wire.DecodeShared(encoded, page); err != nil {
 				b.Error(err)
 			}
@@ -358,7 +323,6 @@ func (c writeCase) streamPages(b *testing.B, store *directory.Store, values *dir
 		_, _ = auditor.size.Until(ctx, func(size uint64) bool { return size >= end }) // result has the cause of an error.
 		latencies = append(latencies, time.Since(arrival))
 	}
-	waitForValues(store.Size())
 	cancel()
 	testutil.RequireNoError(b, <-result)
 	return latencies

@@ -18,14 +18,6 @@ func checkValue(write *protocol.Write, value []byte) error {
 	return (&protocol.WriteWithValue{Write: *write, Value: value}).CheckValue()
 }
 
-// storeValue is putValue, unless the store omits values.
-func (s *Store) storeValue(write *protocol.Write, value []byte) (storedValue, error) {
-	if s.options.OmitValues {
-		return storedValue{}, nil
-	}
-	return putValue(s.blobs, write, value)
-}
-
 // putValue returns the stored form of a checked value, after putting a large one in blobs.
 func putValue(blobs values.BlobStore, write *protocol.Write, value []byte) (storedValue, error) {
 	stored := storedValue{length: uint64(len(value))}
@@ -55,6 +47,23 @@ func loadValue(blobs values.BlobStore, write *protocol.Write, stored storedValue
 		return nil, corruptf("%s", err.Error())
 	}
 	return value, nil
+}
+
+// loadHeldValue is loadValue for a resolved value. It starts the repair of a blob that it cannot load.
+func (s *Store) loadHeldValue(blobs values.BlobStore, write *protocol.Write, stored storedValue) (value []byte, err error) {
+	if !stored.isAbsent(write) {
+		if value, err = loadValue(blobs, write, stored); err != nil && stored.isBlob() {
+			s.inventory.AddSuspect(write.ValueHash)
+		}
+		if !s.options.MayLackValues || !errors.As(err, new(*DamagedBlobError)) {
+			return value, err
+		}
+	}
+	code := protocol.CodeNotFound
+	if use, _ := s.FindUse(&values.Missing{KeyHash: protocol.HashKey(write.Key), Version: write.Version}); use.ReplacedSize > 0 && !s.inventory.IsMissing(write.ValueHash) {
+		code = protocol.CodePruned
+	}
+	return nil, protocol.Errorf(code, "this node does not have the value of key %q version %d", write.Key, write.Version)
 }
 
 // loadUnsharedBlob returns a checked blob for another replica, or else the location of the shared storage that has it.

@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/transport"
@@ -35,7 +34,7 @@ func startSlowSource(t *testing.T, pageBytes int, link <-chan time.Time, sentByt
 }
 
 func newHTTPTransfer(sources ...protocol.Endpoint) *Transfer {
-	return &Transfer{Timing: journalTiming, GetDemand: func() Demand { return DemandMissing }, Network: &Network{
+	return &Transfer{Timing: repairTiming, GetDemand: func() Demand { return DemandMissing }, Network: &Network{
 		Logger:      slog.New(slog.DiscardHandler),
 		ListSources: func() (servers, peers []protocol.Endpoint) { return sources, nil },
 		Call: func(ctx context.Context, endpoint protocol.Endpoint, route string, _, _ wire.Message) error {
@@ -94,21 +93,5 @@ func requireFewPageCopies(t *testing.T, failureCount int64) {
 	testutil.RequireNoError(t, transfer.Run(ctx))
 	if sentBytes.Load() > 3*pageBytes {
 		t.Fatalf("the link carried %d bytes for a page of %d", sentBytes.Load(), pageBytes)
-	}
-}
-
-func TestThrottledValuesDoNotCountAsArriving(t *testing.T) {
-	for bytesPerSecond, expected := range map[int]bool{minValueBytesPerSecond: true, minValueBytesPerSecond / 2: false} {
-		synctest.Test(t, func(t *testing.T) {
-			var arrivals arrivalMonitor
-			arrivals.setCredit(maxArrivalCredit)
-			for range 3 * maxArrivalCredit / time.Second {
-				arrivals.addBytes(bytesPerSecond)
-				time.Sleep(time.Second)
-			}
-			if arrivals.isOnSchedule() != expected {
-				t.Errorf("at %d bytes per second, isOnSchedule is %t", bytesPerSecond, !expected)
-			}
-		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -24,10 +25,19 @@ type receivedPage struct {
 	pushedBytes int
 }
 
-func fetchPage(source Source, start uint64) *receivedPage {
-	page := &receivedPage{start: start}
-	page.err = source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, &page.response)
-	page.response.Values = nil // Padding must not count as throughput.
+// fetchPage asks for the inline values if this node needs values, and for the larger ones too with withAllValues.
+func (f *Follower) fetchPage(source Source, start uint64, withAllValues bool) *receivedPage {
+	page, request := &receivedPage{start: start}, &protocol.EntriesRequest{Start: start, WithValues: withAllValues, WithInlineValues: f.auditor.GetProgress().NeedsValues}
+	page.err = source(protocol.RouteEntries, request, &page.response)
+	page.response.Values = page.response.Values[:min(len(page.response.Values), len(page.response.Entries))]
+	for offset, value := range page.response.Values {
+		if len(value) <= api.MaxCertificateBytes {
+			continue
+		}
+		if write := DecodeWrites(page.response.Entries[offset : offset+1])[0]; write == nil || write.ValueHash != protocol.HashBytes(value) {
+			page.response.Values[offset] = nil // Padding must not count as throughput.
+		}
+	}
 	return page
 }
 
@@ -60,8 +70,13 @@ func (f *Follower) getEntryDemand() Demand {
 }
 
 func (f *Follower) fetchEntries(_ context.Context, attempt *Attempt) error {
-	page := fetchPage(attempt.Source, f.store.Size())
-	if err := f.replayPage(page); err != nil || !attempt.Report(page.measure()) {
+	page := f.fetchPage(attempt.Source, f.store.Size(), false)
+	err := f.replayPage(page)
+	if errors.Is(err, directory.ErrMissingValue) { // A large value has no certificate that this node accepts.
+		page = f.fetchPage(attempt.Source, f.store.Size(), true)
+		err = f.replayPage(page)
+	}
+	if err != nil || !attempt.Report(page.measure()) {
 		return err
 	}
 	return f.replayBacklog(attempt)
@@ -85,7 +100,7 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 	stages.Go(func() {
 		defer close(fetched)
 		for start := f.store.Size(); ; {
-			page := fetchPage(attempt.Source, start)
+			page := f.fetchPage(attempt.Source, start, false)
 			if _, isFull := page.measure(); !send(fetched, page) || page.err != nil || !isFull {
 				return
 			}
@@ -101,7 +116,9 @@ func (f *Follower) replayBacklog(attempt *Attempt) error {
 		}
 	})
 	for page := range decoded {
-		if err := f.replayPage(page); err != nil || !attempt.Report(page.measure()) {
+		if err := f.replayPage(page); errors.Is(err, directory.ErrMissingValue) {
+			return nil // The next attempt asks for that value.
+		} else if err != nil || !attempt.Report(page.measure()) {
 			return err
 		}
 	}

@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -120,23 +122,29 @@ type holder struct {
 	provider    *provider
 	fileSystem  *crashdisk.Disk
 	stop        func()
-	upstream    protocol.Endpoint
 	omitsValues atomic.Bool
 	unmatched   atomic.Pointer[protocol.Checkpoint]
 }
 
 // openHolder returns a holder whose sources are one server and peers.
 func (p *provider) openHolder(fileSystem *crashdisk.Disk, server answerFunction, peers ...answerFunction) *holder {
-	store, err := directory.Open(directory.Options{Path: "log", FileSystem: fileSystem, Log: p.log, OmitValues: true})
-	testutil.RequireNoError(p.t, err)
-	values, err := directory.OpenValues(store, "values", nil)
-	testutil.RequireNoError(p.t, err)
-	p.t.Cleanup(func() {
-		testutil.RequireNoError(p.t, values.Close())
-		testutil.RequireNoError(p.t, store.Close())
-	})
 	h := &holder{provider: p, fileSystem: fileSystem}
-	h.Follower = NewFollower(newNetwork(server, peers...), p.log, store, values, h)
+	store, err := directory.Open(directory.Options{
+		Path: "log", FileSystem: fileSystem, Log: p.log, MayLackValues: true, GetAgreedSize: func() uint64 { return p.saved.Load().Size },
+		GetOptionalValuesSize: func() uint64 {
+			if h.omitsValues.Load() {
+				return math.MaxUint64
+			}
+			return p.saved.Load().Size
+		},
+		// A certificate is the decimal size of its value.
+		VerifyCertificate: func(encoded []byte, _ *protocol.Write, _ uint64) (uint64, error) {
+			return strconv.ParseUint(string(encoded), 10, 64)
+		},
+	})
+	testutil.RequireNoError(p.t, err)
+	p.t.Cleanup(func() { testutil.RequireNoError(p.t, store.Close()) })
+	h.Follower = NewFollower(newNetwork(server, peers...), p.log, store, h)
 	return h
 }
 
@@ -176,17 +184,12 @@ func (h *holder) simulatePowerLoss() *crashdisk.Disk {
 }
 
 func (h *holder) answerRequest(_ context.Context, request wire.Message) (wire.Message, error) {
-	if entries, isEntries := request.(*protocol.EntriesRequest); isEntries && entries.WithValues {
-		return h.values.AnswerEntries(entries)
-	} else if records, isRecords := request.(*protocol.RecordsRequest); isRecords && records.WithValues {
-		return h.values.AnswerRecords(records)
-	}
 	return answerFromStore(h.store, protocol.Checkpoint{}, request)
 }
 
 func (h *holder) GetProgress() Progress {
 	savedSize := h.provider.saved.Load().Size
-	return Progress{SavedSize: savedSize, TrustedSize: savedSize, CommittedSize: savedSize, NeedsValues: !h.omitsValues.Load(), ValueUpstream: h.upstream}
+	return Progress{SavedSize: savedSize, TrustedSize: savedSize, CommittedSize: savedSize, NeedsValues: !h.omitsValues.Load()}
 }
 
 func (h *holder) WaitForTrustedHead(ctx context.Context, size uint64) (protocol.TreeHead, error) {
@@ -216,15 +219,20 @@ func (h *holder) waitForCopy() {
 	h.provider.t.Helper()
 	h.waitForEntries()
 	testutil.WaitUntil(h.provider.t, testTimeout, "the hashes and values", func() bool {
-		return h.store.GetStatus().FirstHashIndex == 0 && h.values.GetSyncedStatus().HasState(h.provider.store.Size())
+		return h.store.GetStatus().FirstHashIndex == 0 && h.hasValues()
 	})
 	h.checkValues()
+}
+
+func (h *holder) hasValues() bool {
+	size := h.provider.store.Size()
+	return h.store.GetInventory().FindCompleteSize(size) == size
 }
 
 func (h *holder) checkValues() {
 	t, recordCount := h.provider.t, 0
 	t.Helper()
-	testutil.RequireNoError(t, directory.VisitPages(h.values.AnswerRecords, true, func(page *protocol.RecordsResponse) error {
+	testutil.RequireNoError(t, directory.VisitPages(h.store.AnswerRecords, true, func(page *protocol.RecordsResponse) error {
 		for _, record := range page.Records {
 			if expected := h.provider.records[record.Write.Key]; record.Write != expected.Write || !bytes.Equal(record.Value, expected.Value) {
 				return fmt.Errorf("record is %+v with %d bytes; expected %+v", record.Write, len(record.Value), expected.Write)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -21,9 +22,6 @@ const (
 	// listingRetryInterval follows a listing that no source provided.
 	listingRetryInterval = 250 * time.Millisecond
 )
-
-// journalTiming lets a value of the largest size arrive before a second source is asked for it.
-var journalTiming = Timing{PollMillis: bulkTiming.PollMillis, HedgeMillis: 600}
 
 // EntryTiming makes pages of entries large enough to share a signature batch and an fsync.
 var EntryTiming = Timing{PollMillis: 50, HedgeMillis: 100}
@@ -40,8 +38,6 @@ type Progress struct {
 	IsAwaited bool
 	// NeedsValues says that this node must hold the values.
 	NeedsValues bool
-	// ValueUpstream, unless zero, is the peer that provides the values while it keeps up.
-	ValueUpstream protocol.Endpoint
 	// Groups are those of the final configurations. Any f+1 members of one can vouch for a listing.
 	Groups []protocol.AggregatorGroup
 }
@@ -60,26 +56,24 @@ type Auditor interface {
 	OnUnmatchedCheckpoint(checkpoint protocol.Checkpoint, proof *protocol.RangeProof)
 }
 
-// Follower replays a log into a store without values, and keeps the values beside it. It is safe for concurrent use.
+// Follower replays a log into a store with directory.Options.MayLackValues, and fetches the values that it lacks. It is safe for concurrent use.
 type Follower struct {
-	network *Network
-	log     *protocol.Log
-	store   *directory.Store
-	values  *directory.ValueStore
-	auditor Auditor
+	network  *Network
+	log      *protocol.Log
+	store    *directory.Store
+	repairer *values.Repairer
+	auditor  Auditor
 
-	entries, hashes, journal, listedValues, repairs *Transfer
+	entries, hashes *Transfer
 
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
-	replayMutex      sync.Mutex
-	appendSpeed      speedMonitor
-	arrivals         arrivalMonitor
-	isLoading        atomic.Bool
-	haveValuesLagged atomic.Bool
+	replayMutex sync.Mutex
+	appendSpeed speedMonitor
+	isLoading   atomic.Bool
 	// size is that of the log.
 	size wait.Value[uint64]
 
-	pushedEntries, pushedValues pageQueue
+	pushedEntries pageQueue
 	// pushed wakes replayPushed.
 	pushed chan struct{}
 	// takenEnd follows the last pushed page that is being replayed, or is 0.
@@ -90,20 +84,16 @@ type Follower struct {
 	authenticatedPushTime atomic.Pointer[time.Time]
 }
 
-// NewFollower returns a Follower of log that fills store and values.
-func NewFollower(network *Network, log *protocol.Log, store *directory.Store, values *directory.ValueStore, auditor Auditor) *Follower {
-	f := &Follower{network: network, log: log, store: store, values: values, auditor: auditor, pushed: make(chan struct{}, 1)}
+// NewFollower returns a Follower of log that fills store.
+func NewFollower(network *Network, log *protocol.Log, store *directory.Store, auditor Auditor) *Follower {
+	f := &Follower{network: network, log: log, store: store, auditor: auditor, pushed: make(chan struct{}, 1)}
 	f.size.Store(store.Size())
 	f.entries = &Transfer{Network: network, Name: "entries", Timing: EntryTiming, GetDemand: f.getEntryDemand, Fetch: f.fetchEntries, CanSkip: f.canSkipEntries}
 	f.hashes = &Transfer{Network: network, Name: "log hashes", Timing: bulkTiming, GetDemand: f.getHashDemand, Fetch: f.fetchHashes}
-	f.journal = &Transfer{Network: network, Name: "values", Timing: journalTiming, GetDemand: f.getJournalDemand, Fetch: f.fetchJournal, CanSkip: f.canSkipJournal}
-	f.journal.GetUpstream = f.getValueUpstream
-	f.listedValues = &Transfer{Network: network, Name: "listed values", Timing: bulkTiming, GetDemand: f.getListedValueDemand, Fetch: f.fetchListedValues}
-	f.repairs = &Transfer{Network: network, Name: "damaged values", Timing: journalTiming, GetDemand: f.getRepairDemand, Fetch: f.fetchDamagedValues}
-	for _, transfer := range []*Transfer{f.journal, f.listedValues, f.repairs} {
-		transfer.OnVerified = f.arrivals.addBytes
+	f.repairer = &values.Repairer{
+		Store: store, Logger: network.Logger,
+		GetSavedSize: func() uint64 { return auditor.GetProgress().SavedSize }, NeedsValues: func() bool { return auditor.GetProgress().NeedsValues },
 	}
-	f.arrivals.setCredit(maxArrivalCredit)
 	return f
 }
 
@@ -111,9 +101,8 @@ func NewFollower(network *Network, log *protocol.Log, store *directory.Store, va
 func (f *Follower) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for name, run := range map[string]func(context.Context) error{
-		"replay": f.followEntries, "backfill log hashes": f.hashes.Run, "store pushed values": f.followPushedValues,
-		"fetch values": f.followJournal, "list values": f.listedValues.Run, "sync values": f.maintainValues,
-		"verify values": f.verifyValues, "repair values": f.repairs.Run,
+		"replay": f.followEntries, "backfill log hashes": f.hashes.Run,
+		"repair values": func(ctx context.Context) error { return f.network.RunRepairs(ctx, f.repairer, nil) },
 	} {
 		group.Go(func() error {
 			if err := run(ctx); err != nil && ctx.Err() == nil {

@@ -64,40 +64,43 @@ func TestLogWithoutValuesFetchesThemWhileWritesContinue(t *testing.T) {
 	h.omitsValues.Store(true)
 	h.startRun().waitForEntries()
 	p.saveAndPrune()
-	if status := h.values.GetSyncedStatus(); status.HasState(p.store.Size()) {
-		t.Fatalf("status is %+v; expected no values", status)
+	if h.hasValues() {
+		t.Fatal("the holder claims values that it never fetched")
 	}
+	savedSize := p.store.Size()
+	p.appendWrites(30)
+	h.waitForEntries()
 	h.omitsValues.Store(false)
-	testutil.WaitUntil(t, testTimeout, "the end of the listing", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the values of a recent state", func() bool {
 		p.appendWrites(3)
-		status := h.values.GetStatus()
-		return status.FirstIndex > 0 && !status.IsListing
+		return h.store.GetInventory().FindCompleteSize(h.store.Size()) > savedSize
 	})
-	if status := h.values.GetStatus(); status.HasState(status.FirstIndex) {
-		t.Fatalf("status %+v claims a state whose superseded values it never fetched", status)
+	if h.store.GetInventory().FindCompleteSize(savedSize) == savedSize {
+		t.Fatal("the holder claims a state whose replaced values it never fetched")
 	}
 	h.waitForCopy()
 }
 
-func TestWithheldValueStopsOnlyTheValues(t *testing.T) {
+func TestWithheldValueStopsTheReplay(t *testing.T) {
 	t.Parallel()
 	p := newProvider(t)
 	p.appendWrites(20)
 	withheldIndex := p.store.Size()
 	p.appendBatch(p.makeWrite("withheld", 100))
 	var isWithholding atomic.Bool
+	var forgeryCount atomic.Int64
 	isWithholding.Store(true)
 	h := p.startHolder(func(ctx context.Context, request wire.Message) (wire.Message, error) {
 		answer, err := p.answerRequest(ctx, request)
-		if entries, isEntries := request.(*protocol.EntriesRequest); isEntries && entries.WithValues && isWithholding.Load() && err == nil {
+		if entries, isEntries := request.(*protocol.EntriesRequest); isEntries && isWithholding.Load() && err == nil {
 			answer.(*protocol.EntriesResponse).Values[withheldIndex-entries.Start] = []byte("forged")
+			forgeryCount.Add(1)
 		}
 		return answer, err
 	})
-	h.waitForEntries()
-	testutil.WaitUntil(t, testTimeout, "the failure of the server", func() bool { return !h.IsFetchingValues() })
-	if status := h.values.GetStatus(); status.Size != withheldIndex {
-		t.Fatalf("status is %+v; expected the values below index %d", status, withheldIndex)
+	testutil.WaitUntil(t, testTimeout, "repeated requests", func() bool { return forgeryCount.Load() > 4 })
+	if size := h.store.Size(); size != withheldIndex {
+		t.Fatalf("the log has size %d; expected the %d entries before the withheld value", size, withheldIndex)
 	}
 	isWithholding.Store(false)
 	h.waitForCopy()
@@ -115,14 +118,14 @@ func TestValuesOutliveTheProviderAndReplacedOnesAreDeleted(t *testing.T) {
 	p.openHolder(first.fileSystem.CrashClone(vfs.CrashCloneCfg{}), refuseRequest).checkValues()
 
 	p.saveLog()
-	testutil.RequireNoError(t, first.values.Compact(p.store.Size(), p.store.Size()))
+	testutil.RequireNoError(t, first.store.DeleteReplacedValues(p.store.Size()))
 	blobs := map[protocol.Hash]bool{}
 	for _, record := range p.records {
 		if len(record.Value) > directory.MaxInlineValueBytes {
 			blobs[record.Write.ValueHash] = true
 		}
 	}
-	if names, err := first.fileSystem.List("values/blobs"); err != nil || len(names) != len(blobs) {
+	if names, err := first.fileSystem.List("log/blobs"); err != nil || len(names) != len(blobs) {
 		t.Fatalf("the holder has %d blobs, error %v; expected the %d current ones", len(names), err, len(blobs))
 	}
 	p.openHolder(oldDisk, refuseRequest, first.answerRequest).startRun().waitForCopy()

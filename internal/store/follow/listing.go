@@ -41,8 +41,6 @@ type Listing struct {
 	WithValues bool
 	// MinimumSize is a trusted log size that the loaded state must reach.
 	MinimumSize uint64
-	// GetSavedSize, if set, returns the current saved size. An aggregator may have pruned the entries below it.
-	GetSavedSize func() uint64
 	// IsInitialState loads the state of a successor log before its first entry.
 	IsInitialState bool
 	// IsAtMinimumSize loads the state at exactly MinimumSize, which only an aggregator provides, and only for the saved head.
@@ -154,11 +152,8 @@ func (l *Listing) loadFrom(ctx context.Context, endpoint protocol.Endpoint, slac
 		return err
 	}
 	start := before.Size
-	if servers, _ := l.ListSources(); l.IsAtMinimumSize || (l.WithValues && !slices.Contains(servers, endpoint)) {
-		start = l.MinimumSize // An aggregator lists a key's previous record until the value of the latest has arrived.
-		if l.GetSavedSize != nil && !l.IsAtMinimumSize {
-			start = max(start, min(l.GetSavedSize(), before.Size))
-		}
+	if l.IsAtMinimumSize {
+		start = l.MinimumSize
 	}
 	followCtx, stopFollowing := context.WithCancel(ctx)
 	followedSize := make(chan uint64, 1)
@@ -234,7 +229,7 @@ func (l *Listing) followEntries(ctx context.Context, loader *sharedLoader, endpo
 	return size
 }
 
-// loadEntries loads the entries from size up to the source's latest checkpoint, or up to its first entry without a value,
+// loadEntries loads the entries from size up to the source's latest checkpoint, or up to the end of its log,
 // and returns the new size, also with an error. start is the index of the listing's first entry.
 func (l *Listing) loadEntries(loader *sharedLoader, source Source, start, size uint64) (uint64, error) {
 	checkpoint, err := l.fetchCheckpoint(source)

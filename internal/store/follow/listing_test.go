@@ -101,7 +101,7 @@ func TestListingSucceedsIfEntriesTakeMostOfItsLink(t *testing.T) {
 	})})
 }
 
-func TestListingOfAnAggregatorStartsAtTheCurrentSavedSize(t *testing.T) {
+func TestListingOfAnAggregatorNeedsNoPrunedEntries(t *testing.T) {
 	t.Parallel()
 	p := newProvider(t)
 	p.appendWrites(10)
@@ -111,6 +111,5 @@ func TestListingOfAnAggregatorStartsAtTheCurrentSavedSize(t *testing.T) {
 	p.appendWrites(10)
 	p.checkListing(Listing{
 		Network: newNetwork(refuseRequest, p.answerRequest), MinimumSize: initialSize,
-		GetSavedSize: func() uint64 { return p.saved.Load().Size },
 	})
 }

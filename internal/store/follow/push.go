@@ -98,9 +98,6 @@ func (f *Follower) queuePage(start uint64, response *protocol.EntriesResponse) {
 	}
 	page := &receivedPage{start: start, response: *response}
 	page.pushedBytes, _ = page.measure()
-	if len(response.Values) > 0 {
-		f.pushedValues.addPage(page)
-	}
 	f.pushedEntries.addPage(page)
 	wait.Notify(f.pushed)
 }
@@ -144,6 +141,8 @@ func (f *Follower) appendPushed(pages []*receivedPage, end uint64) error {
 		previousSize := f.store.Size()
 		if err := f.replayPage(page); err == nil {
 			f.lastPush.Store(&pushedReplay{time.Now(), int(page.getEnd() - min(previousSize, page.getEnd()))})
+		} else if errors.Is(err, directory.ErrMissingValue) {
+			f.lastPush.Store(nil) // The stream cannot continue the log, so the polls start at once.
 		} else if !IsSourceError(err) {
 			return err
 		}
@@ -199,13 +198,14 @@ func joinPages(pages []*receivedPage) *receivedPage {
 	first, last := pages[0], pages[len(pages)-1]
 	joined, nodes := &receivedPage{start: first.start, response: protocol.EntriesResponse{Checkpoint: last.response.Checkpoint}}, protocol.PartialTree{}
 	for _, page := range pages {
-		if page.start != joined.getEnd() {
+		if page.start != joined.getEnd() || len(page.response.Values) != len(page.response.Entries) {
 			return nil
 		}
 		for _, entry := range page.response.Entries {
 			nodes.AddLeaves(joined.getEnd(), protocol.HashLeaf(entry))
 			joined.response.Entries = append(joined.response.Entries, entry)
 		}
+		joined.response.Values = append(joined.response.Values, page.response.Values...)
 	}
 	proven, err := first.response.Proof.Verify(first.response.Checkpoint.TreeHead)
 	if err != nil || joined.getEnd() != last.response.Checkpoint.Size {
@@ -219,26 +219,4 @@ func joinPages(pages []*receivedPage) *receivedPage {
 		return nil
 	}
 	return joined
-}
-
-// findPushedValues returns a replayed page that continues the journal of values, or nil.
-func (f *Follower) findPushedValues() *receivedPage {
-	return f.pushedValues.findPage(func(page *receivedPage) bool {
-		return page.start <= f.values.GetStatus().Size && page.getEnd() <= f.store.Size()
-	})
-}
-
-// storePushedValues leaves each page queued until it is stored, so that its values are not fetched meanwhile.
-func (f *Follower) storePushedValues() error {
-	for range maxQueuedPages {
-		page := f.findPushedValues()
-		if page == nil {
-			break
-		}
-		if _, err := f.values.Append(page.start, &page.response); err != nil {
-			return err
-		}
-		f.pushedValues.takePages(func(queued *receivedPage) bool { return queued == page })
-	}
-	return nil
 }

@@ -3,8 +3,11 @@ package follow
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,19 +17,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-func (h *holder) isIntact() bool { return h.values.IsIntact(h.provider.store.Size()) }
-
-func (h *holder) waitForRepair() {
-	h.provider.t.Helper()
-	testutil.WaitUntil(h.provider.t, testTimeout, "the repair", h.isIntact)
-	h.waitForCopy()
-}
-
 func listBlobPaths(t *testing.T, disk *crashdisk.Disk) (paths []string) {
-	names, err := disk.List("values/blobs")
+	names, err := disk.List("log/blobs")
 	testutil.RequireNoError(t, err)
 	for _, name := range slices.Sorted(slices.Values(names)) {
-		paths = append(paths, "values/blobs/"+name)
+		paths = append(paths, "log/blobs/"+name)
 	}
 	return paths
 }
@@ -34,7 +29,7 @@ func listBlobPaths(t *testing.T, disk *crashdisk.Disk) (paths []string) {
 func TestDamagedValuesAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	for name, damage := range map[string]func(*crashdisk.Disk) error{
-		"missing blobs": func(disk *crashdisk.Disk) error { return disk.RemoveAll("values/blobs") },
+		"missing blobs": func(disk *crashdisk.Disk) error { return disk.RemoveAll("log/blobs") },
 		"truncated blobs": func(disk *crashdisk.Disk) (err error) {
 			for _, path := range listBlobPaths(t, disk) {
 				file, createErr := disk.Create(path, vfs.WriteCategoryUnspecified)
@@ -42,16 +37,15 @@ func TestDamagedValuesAreFetchedAgain(t *testing.T) {
 			}
 			return err
 		},
-		"missing database": func(disk *crashdisk.Disk) error { return disk.RemoveAll("values/database") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newProvider(t)
 			p.appendWrites(300)
 			h := p.startHolder(p.answerRequest)
-			h.waitForRepair()
+			h.waitForCopy()
 			p.saveAndPrune()
-			testutil.RequireNoError(t, h.values.Compact(p.store.Size(), p.store.Size()))
-			// The journal gets a value that no source keeps, and unsaved ones.
+			testutil.RequireNoError(t, h.store.DeleteReplacedValues(p.store.Size()))
+			// The log gets a value that no source keeps, and unsaved ones.
 			p.appendBatch(p.makeWrite("large", 40_000), p.makeWrite("large", 50_000))
 			h.waitForCopy()
 			p.saveAndPrune()
@@ -60,12 +54,22 @@ func TestDamagedValuesAreFetchedAgain(t *testing.T) {
 			disk := h.simulatePowerLoss()
 			testutil.RequireNoError(t, damage(disk))
 
-			h = p.openHolder(disk, p.answerRequest)
-			testutil.RequireNoError(t, h.values.Verify(t.Context(), p.saved.Load().Size))
-			if status := h.values.GetSyncedStatus(); h.isIntact() && status.HasState(p.store.Size()) {
-				t.Errorf("status %+v claims values that the disk lacks", status)
-			}
-			h.startRun().waitForRepair()
+			var isServing atomic.Bool
+			var requestCount atomic.Int64
+			h = p.openHolder(disk, func(ctx context.Context, request wire.Message) (wire.Message, error) {
+				if requestCount.Add(1); !isServing.Load() {
+					return nil, errDown
+				}
+				return p.answerRequest(ctx, request)
+			}).startRun()
+			testutil.WaitUntil(t, testTimeout, "the verification", func() bool {
+				if h.hasValues() {
+					t.Fatal("the holder claims values that the disk lacks")
+				}
+				return requestCount.Load() > 0 && h.store.GetInventory().IsVerified()
+			})
+			isServing.Store(true)
+			h.waitForCopy()
 		})
 	}
 }
@@ -78,7 +82,7 @@ func TestHoldersWithDifferentDamageRepairEachOther(t *testing.T) {
 	for index := range holders {
 		h := p.startHolder(p.answerRequest)
 		h.waitForCopy()
-		testutil.RequireNoError(t, errors.Join(h.values.Compact(p.store.Size(), p.store.Size()), h.values.Sync()))
+		testutil.RequireNoError(t, h.store.DeleteReplacedValues(p.store.Size()))
 		disk := h.simulatePowerLoss()
 		for position, path := range listBlobPaths(t, disk) {
 			if position%2 == index {
@@ -91,8 +95,8 @@ func TestHoldersWithDifferentDamageRepairEachOther(t *testing.T) {
 	}
 	p.saveLog()
 	holders[0].startRun()
-	holders[1].startRun().waitForRepair()
-	holders[0].waitForRepair()
+	holders[1].startRun().waitForCopy()
+	holders[0].waitForCopy()
 }
 
 func TestFailedReadStartsARepair(t *testing.T) {
@@ -100,11 +104,85 @@ func TestFailedReadStartsARepair(t *testing.T) {
 	p := newProvider(t)
 	p.appendBatch(p.makeWrite("large", 40_000))
 	h := p.startHolder(p.answerRequest)
-	h.waitForRepair()
-	h.stop()
+	h.waitForCopy()
 	testutil.RequireNoError(t, h.fileSystem.Remove(listBlobPaths(t, h.fileSystem)[0]))
-	if _, err := h.values.AnswerRecords(&protocol.RecordsRequest{WithValues: true}); err == nil || h.isIntact() {
-		t.Fatalf("the read has error %v and IsIntact is %t; expected an error and false", err, h.isIntact())
+	if _, err := h.store.AnswerRecords(&protocol.RecordsRequest{WithValues: true}); !protocol.HasCode(err, protocol.CodeNotFound) {
+		t.Fatalf("the read has error %v; expected CodeNotFound", err)
 	}
-	h.startRun().waitForRepair()
+	testutil.WaitUntil(t, 5*time.Second, "the repair, before the next verification", func() bool {
+		_, err := h.store.AnswerRecords(&protocol.RecordsRequest{WithValues: true})
+		return err == nil
+	})
+}
+
+func TestCertifiedValueIsFetchedAfterItsEntry(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	var isServing atomic.Bool
+	answerIfServing := func(ctx context.Context, request wire.Message) (wire.Message, error) {
+		if !isServing.Load() {
+			return nil, errDown
+		}
+		return p.answerRequest(ctx, request)
+	}
+	h := p.startHolder(refuseRequest, answerIfServing)
+	large := p.makeWrite("large", 40_000)
+	p.appendBatch(p.makeWrite("before", 64), large, p.makeWrite("after", 64))
+	page, err := p.store.AnswerEntries(&protocol.EntriesRequest{WithInlineValues: true}, p.checkpoint.Load())
+	testutil.RequireNoError(t, err)
+	page.Values[1] = []byte("40000")
+	h.Push(0, page)
+	h.waitForEntries()
+	for range 2 {
+		inventory := h.store.GetInventory()
+		testutil.WaitUntil(t, testTimeout, "the verification", inventory.IsVerified)
+		if missing, _ := inventory.ListMissingAfter(0); len(missing) != 1 || string(missing[0].Certificate) != "40000" || inventory.FindCompleteSize(h.store.Size()) != 1 {
+			t.Fatalf("the missing values are %+v; expected that of entry 1 with its certificate", missing)
+		}
+		h = p.openHolder(h.simulatePowerLoss(), refuseRequest, answerIfServing).startRun()
+	}
+	testutil.WaitUntil(t, testTimeout, "the verification", h.store.GetInventory().IsVerified)
+	isServing.Store(true)
+	testutil.RequireNoError(t, h.store.GetInventory().WaitForValue(t.Context(), large.Write.ValueHash))
+	h.checkValues()
+}
+
+func TestLostValuesStarveNoRepair(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	for index := range 40 {
+		p.appendBatch(p.makeWrite(fmt.Sprint("key", index), 40_000))
+	}
+	h := p.startHolder(p.answerRequest)
+	h.waitForCopy()
+	disk := h.simulatePowerLoss()
+	testutil.RequireNoError(t, disk.RemoveAll("log/blobs"))
+	for index := range 39 {
+		testutil.RequireNoError(t, p.store.GetBlobs().Delete(p.records[fmt.Sprint("key", index)].Write.ValueHash))
+	}
+	h = p.openHolder(disk, func(ctx context.Context, request wire.Message) (wire.Message, error) {
+		response, err := p.answerRequest(ctx, request)
+		if err != nil {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "%v", err)
+		}
+		return response, nil
+	}).startRun()
+	testutil.WaitUntil(t, testTimeout, "the repair of the last value", func() bool { return len(listBlobPaths(t, h.fileSystem)) == 1 })
+}
+
+func TestListingKeepsTheValuesOfUnchangedRecords(t *testing.T) {
+	t.Parallel()
+	p := newProvider(t)
+	p.appendWrites(300)
+	h := p.startHolder(p.answerRequest)
+	h.waitForCopy()
+	disk := h.simulatePowerLoss()
+	p.appendTicks(p.store.Size() + 10)
+	p.saveAndPrune()
+	p.openHolder(disk, func(ctx context.Context, request wire.Message) (wire.Message, error) {
+		if records, isRecords := request.(*protocol.RecordsRequest); isRecords && records.WithValues {
+			return nil, errDown
+		}
+		return p.answerRequest(ctx, request)
+	}).startRun().waitForCopy()
 }

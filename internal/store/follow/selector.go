@@ -93,9 +93,6 @@ func (s *sourceState) getScore() uint64 {
 // It asks the source with the highest measured throughput. No answer cancels or postpones the measurement
 // of another source, so one that answers quickly with little data cannot keep a node from the others.
 type Selector[Source comparable] struct {
-	// Upstream, if it is a peer, is the only source while it answers in time. The owner must clear it if its answers lag.
-	Upstream Source
-
 	timing Timing
 	// sources are those of the latest Select, servers first.
 	sources []Source
@@ -120,15 +117,6 @@ func (s *Selector[Source]) Select(nowMillis uint64, demand Demand, servers, peer
 	hedgeMillis := s.timing.HedgeMillis
 	if s.HasBacklog(nowMillis) {
 		hedgeMillis *= backlogDelayFactor
-	}
-	if state := s.states[s.Upstream]; s.isUpstream(s.Upstream) {
-		if !state.isBusy && nowMillis >= max(s.nextPollMillis, state.retryMillis) {
-			state.isBusy, state.wasAsked, state.startMillis = true, true, nowMillis
-			selected = append(selected, s.Upstream)
-		}
-		if state.failureCount == 0 && (!state.isBusy || nowMillis < state.startMillis+hedgeMillis) {
-			return selected
-		}
 	}
 	isStale := func(state *sourceState) bool {
 		return !state.wasAsked || nowMillis >= state.startMillis+hedgeMillis*5/2
@@ -175,7 +163,7 @@ func (s *Selector[Source]) rankSources() []Source {
 
 // Record ends the request to source.
 func (s *Selector[Source]) Record(nowMillis uint64, source Source, result Result) {
-	state, wasFastest := s.states[source], s.isFastest(source) || s.isUpstream(source)
+	state, wasFastest := s.states[source], s.isFastest(source)
 	state.isBusy = false
 	// The end of a long download ends the backoff of the sources that it made redundant.
 	if result.Outcome != OutcomeRedundant && nowMillis >= state.startMillis+uint64(comparisonDelay.Milliseconds()) {
@@ -231,10 +219,6 @@ func (s *Selector[Source]) isFastest(source Source) bool {
 func (s *Selector[Source]) hasFailedMore(source, other Source) bool {
 	const maxFailureCount = 16
 	return s.states[source] == nil || s.states[other] == nil || s.states[source].failureCount > min(s.states[other].failureCount, maxFailureCount)
-}
-
-func (s *Selector[Source]) isUpstream(source Source) bool {
-	return source == s.Upstream && s.states[source] != nil && !s.states[source].isServer
 }
 
 // HasBacklog reports whether the sources have more than this node has had time to take.

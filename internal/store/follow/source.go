@@ -49,7 +49,7 @@ func SourceErrorf(format string, arguments ...any) error {
 // IsSourceError reports whether err is the fault of another node. Any other error is a local fault.
 func IsSourceError(err error) bool {
 	_, isSource := errors.AsType[SourceError](err)
-	return isSource || errors.Is(err, directory.ErrWrongData) || errors.Is(err, directory.ErrOtherBranch)
+	return isSource || errors.Is(err, directory.ErrWrongData) || errors.Is(err, directory.ErrOtherBranch) || errors.Is(err, directory.ErrMissingValue)
 }
 
 // Source sends one request to a node that holds the log. Its answers are not verified.

@@ -37,10 +37,6 @@ type Transfer struct {
 	Fetch func(ctx context.Context, attempt *Attempt) error
 	// CanSkip, if set, reports whether a listing could replace data that is pruned.
 	CanSkip func() bool
-	// GetUpstream, if set, returns Selector.Upstream.
-	GetUpstream func() protocol.Endpoint
-	// OnVerified, if set, receives the size of each verified page.
-	OnVerified func(byteCount int)
 
 	downloads sync.Map // of *download to nil
 
@@ -102,13 +98,8 @@ func (t *Transfer) selectAttempts(ctx context.Context, rotation int) (selected [
 	demand := t.GetDemand()
 	servers, peers := t.ListSources()
 	first := rotation % max(1, len(servers))
-	var upstream protocol.Endpoint
-	if t.GetUpstream != nil {
-		upstream = t.GetUpstream()
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.selector.Upstream = upstream
 	t.cancelRedundantDownloads()
 	for _, endpoint := range t.selector.Select(t.getMillis(), demand, slices.Concat(servers[first:], servers[:first]), peers) {
 		attempt, doublings := &Attempt{transfer: t, endpoint: endpoint}, min(t.failures[endpoint].timeoutCount, maxTimeoutDoublings)
@@ -162,9 +153,6 @@ func (a *Attempt) Report(byteCount int, isFull bool) (mayContinue bool) {
 	t, result := a.transfer, Result{ByteCount: uint64(byteCount), DurationMillis: uint64(time.Duration(a.callDuration.Load()).Milliseconds())}
 	if isFull {
 		result.Outcome = OutcomeFull
-	}
-	if t.OnVerified != nil {
-		t.OnVerified(byteCount)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

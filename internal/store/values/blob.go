@@ -52,11 +52,11 @@ const (
 type Files struct {
 	fileSystem vfs.FS
 	path       string
-	onFailure  func(error)
+	onPut      func(protocol.Hash, error)
 }
 
-// OpenFiles opens or creates the directory at path. onFailure receives the error of each failed Put.
-func OpenFiles(fileSystem vfs.FS, path string, onFailure func(error)) (*Files, error) {
+// OpenFiles opens or creates the directory at path. onPut receives the result of each Put.
+func OpenFiles(fileSystem vfs.FS, path string, onPut func(protocol.Hash, error)) (*Files, error) {
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func OpenFiles(fileSystem vfs.FS, path string, onFailure func(error)) (*Files, e
 			err = errors.Join(err, fileSystem.Remove(fileSystem.PathJoin(path, name)))
 		}
 	}
-	return &Files{fileSystem, path, onFailure}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
+	return &Files{fileSystem, path, onPut}, errors.Join(err, durable.SyncDirectory(fileSystem.OpenDir, fileSystem.PathDir(path)))
 }
 
 func (b *Files) getPath(hash protocol.Hash) string {
@@ -75,11 +75,7 @@ func (b *Files) getPath(hash protocol.Hash) string {
 
 // Put implements BlobStore.
 func (b *Files) Put(hash protocol.Hash, value []byte) (err error) {
-	defer func() {
-		if err != nil {
-			b.onFailure(fmt.Errorf("write blob %s: %w", hash, err))
-		}
-	}()
+	defer func() { b.onPut(hash, err) }()
 	temporaryPath := fmt.Sprintf("%s.%x%s", b.getPath(hash), rand.Uint64(), temporarySuffix)
 	file, err := b.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -137,4 +133,26 @@ func (b *Files) List() ([]protocol.Hash, error) {
 		}
 	}
 	return hashes, err
+}
+
+// Contains reports whether the blob with hash has a file.
+func (b *Files) Contains(hash protocol.Hash) bool {
+	_, err := b.fileSystem.Stat(b.getPath(hash))
+	return err == nil
+}
+
+// LinkFrom durably adds the blobs in the directory at path, which keeps them.
+func (b *Files) LinkFrom(path string) error {
+	source := &Files{fileSystem: b.fileSystem, path: path}
+	hashes, err := source.List()
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, hash := range hashes {
+		// An earlier call may have left part of a copy.
+		if err := errors.Join(b.Delete(hash), vfs.LinkOrCopy(b.fileSystem, source.getPath(hash), b.getPath(hash))); err != nil {
+			return err
+		}
+	}
+	return durable.SyncDirectory(b.fileSystem.OpenDir, b.path)
 }

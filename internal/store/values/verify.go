@@ -1,0 +1,145 @@
+package values
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// The pause after a pass over all blobs is verificationPauseFactor times as long as the pass, or minVerificationPause.
+	verificationPauseFactor = 100
+	minVerificationPause    = 10 * time.Second
+	verificationRetryDelay  = time.Second
+	// maxInitialChecks run at a time in the first pass, for which readiness waits.
+	maxInitialChecks = 16
+)
+
+// runVerification reads every blob at the start, after each replacement of the store's content, and periodically.
+func (r *Repairer) runVerification(ctx context.Context) error {
+	inventory := r.Store.GetInventory()
+	var dueTime time.Time
+	var verifiedResetCount uint64
+	return wait.Repeat(ctx, pollInterval, func() error {
+		var resetCount uint64
+		var wasVerified, isLocallyVerified bool
+		inventory.runLocked(func() {
+			resetCount, wasVerified, isLocallyVerified = inventory.resetCount, inventory.hasVerifiedBlobs, inventory.hasVerifiedLocalBlobs
+		})
+		start := time.Now()
+		if resetCount == verifiedResetCount && start.Before(dueTime) {
+			return nil
+		}
+		err := r.verifyBlobs(ctx, wasVerified, r.verifyBlob)
+		isVerified := wasVerified || err == nil
+		if protocol.HasCode(err, protocol.CodeUnavailable) {
+			r.Logger.Warn("cannot verify the values", "error", err)
+			if err = nil; !isLocallyVerified && r.GetSavedSize != nil {
+				err = r.verifyBlobs(ctx, true, r.verifyLocalBlob)
+			}
+		}
+		inventory.runLocked(func() {
+			if inventory.resetCount == resetCount && err == nil {
+				inventory.hasVerifiedBlobs, inventory.hasVerifiedLocalBlobs = isVerified, true
+			}
+		})
+		if verifiedResetCount, dueTime = resetCount, time.Now().Add(verificationRetryDelay); isVerified {
+			dueTime = time.Now().Add(max(minVerificationPause, verificationPauseFactor*time.Since(start)))
+		}
+		return err
+	})
+}
+
+// verifyBlobs calls verify for each referenced blob, up to the first error.
+func (r *Repairer) verifyBlobs(ctx context.Context, isSequential bool, verify func(protocol.Hash) error) error {
+	hashes, err := r.Store.ListReferencedBlobs()
+	checks, failed := errgroup.WithContext(ctx)
+	checks.SetLimit(1)
+	if _, isShared := r.Store.GetBlobs().(SharedBlobStore); isShared && !isSequential {
+		checks.SetLimit(maxInitialChecks)
+	}
+	for index := 0; index < len(hashes) && failed.Err() == nil; index++ {
+		checks.Go(func() error { return verify(hashes[index]) })
+	}
+	return cmp.Or(checks.Wait(), err, ctx.Err())
+}
+
+func (r *Repairer) verifySuspects() error {
+	for _, hash := range r.Store.GetInventory().takeSuspects() {
+		if err := r.verifyBlob(hash); protocol.HasCode(err, protocol.CodeUnavailable) {
+			break // The next pass examines the others.
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// verifyBlob returns protocol.CodeUnavailable if shared storage does not answer.
+func (r *Repairer) verifyBlob(hash protocol.Hash) error {
+	isDamaged, err := isBlobDamaged(r.Store.GetBlobs(), hash)
+	if isDamaged {
+		return r.addDamagedBlob(hash, 0)
+	} else if err == nil {
+		r.Store.GetInventory().RemoveBlob(hash) // Shared storage may have got it from another node, or before its write was applied.
+	}
+	return err
+}
+
+// verifyLocalBlob lets a store that opens during an outage of shared storage hold new entries, as a running one does.
+// A blob that is not local counts as damaged if its write is not saved, so that no first claim of it is unverified.
+func (r *Repairer) verifyLocalBlob(hash protocol.Hash) error {
+	isDamaged, err := isLocalBlobDamaged(r.Store.GetBlobs(), hash)
+	if errors.Is(err, fs.ErrNotExist) {
+		return r.addDamagedBlob(hash, r.getSavedSize())
+	} else if isDamaged {
+		return r.addDamagedBlob(hash, 0)
+	}
+	return err
+}
+
+// addDamagedBlob adds the writes after the first size entries that need the blob with hash.
+func (r *Repairer) addDamagedBlob(hash protocol.Hash, size uint64) error {
+	wasKnown := r.Store.GetInventory().IsMissing(hash)
+	writes, err := r.Store.ListBlobWrites(hash)
+	if err != nil {
+		return err
+	}
+	neededCount, err := r.addNeeded(slices.DeleteFunc(writes, func(write Missing) bool { return write.LogSize <= size }))
+	if neededCount > 0 && !wasKnown {
+		r.Logger.Error("a stored value is missing or damaged, and will be fetched again", "hash", hash)
+	}
+	return err
+}
+
+// isBlobDamaged reports whether blobs lacks the value with hash. It reads a local blob, and only
+// looks up one in shared storage. An error means that the result is unknown.
+func isBlobDamaged(blobs BlobStore, hash protocol.Hash) (bool, error) {
+	if isDamaged, err := isLocalBlobDamaged(blobs, hash); !errors.Is(err, fs.ErrNotExist) {
+		return isDamaged, err
+	}
+	shared, hasSharedStorage := blobs.(SharedBlobStore)
+	if !hasSharedStorage {
+		return true, nil
+	}
+	isShared, err := shared.IsShared(hash)
+	return err == nil && !isShared, err
+}
+
+// isLocalBlobDamaged reports whether the local file has other content than hash names. Without one, the error is fs.ErrNotExist.
+func isLocalBlobDamaged(blobs BlobStore, hash protocol.Hash) (bool, error) {
+	read := blobs.Get
+	if shared, isShared := blobs.(SharedBlobStore); isShared {
+		read = shared.GetLocal
+	}
+	value, err := read(hash)
+	return err == nil && protocol.HashBytes(value) != hash, err
+}
