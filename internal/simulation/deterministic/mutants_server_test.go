@@ -12,6 +12,7 @@ var rootQuorumOfTwo = patch{signingPath, "max(2, len(c.cluster.Membership.Voters
 
 // serverMutants each remove one rule of recovery or of signing.
 var serverMutants = map[string]mutant{
+	"expired_certificate_applies":     {Rule, []patch{{"internal/store/valueref/valueref.go", "entryIndex >= r.ExpirySize", "false"}}},
 	"recovery_from_a_minority":        {NoFalseConviction, []patch{{recoveryPath, "recoveredCount > len(newest.Voters)/2", "recoveredCount >= len(newest.Voters)/2"}}},
 	"recovery_without_the_leader":     {NoFalseConviction, []patch{{recoveryPath, "leaderTerm == outcome.term && leaderTerm > 0", "true"}, rootQuorumOfTwo}},
 	"cold_start_without_one_voter":    {NoFalseConviction, []patch{{recoveryPath, "answerCount < len(newest.Voters)", "answerCount < len(newest.Voters)-1"}, {raftPath, " || c.recovery.awaitsFirstVoters", ""}}},

@@ -11,7 +11,6 @@ var stagingMutants = map[string]mutant{
 	"certificate_without_a_quorum":         {Rule, []patch{{uploadPath, "members.stagedCount >= group.Quorum()", "members.stagedCount >= group.Quorum()-1"}}},
 	"unverified_availability_signature":    {Rule, []patch{{uploadPath, "!call.IsMember || !response.IsStaged", "true || !response.IsStaged"}}},
 	"terms_are_not_renewed":                {Rule, []patch{{uploadPath, "u.terms.ExpiryIndex <= environment.LogSize+u.lifetime/2", "u.terms.ExpiryIndex == 0"}}},
-	"expired_certificate_applies":          {Rule, []patch{{"internal/store/valueref/valueref.go", "entryIndex >= r.ExpirySize", "false"}}},
 	"member_signs_without_the_value":       {Confirmation, []patch{{inventoryPath, "!hasValue && (held == nil || !held.isStored)", "false"}}},
 	"pin_ends_before_its_expiry":           {Confirmation, []patch{{inventoryPath, "held.ExpiryIndex <= finalSize", "true"}}},
 	"pin_ends_at_an_unsaved_write":         {Rule, []patch{{inventoryPath, "held.isTaken && held.takenSize <= finalSize", "held.isTaken"}}},
