@@ -126,7 +126,7 @@ func (d *dashboard) followRecords(ctx context.Context) error {
 		}); err != nil {
 			return err
 		}
-		return d.records.logs.loadEarlierEntries(ctx, d.records.reader, firstIndex)
+		return d.records.logs.loadEarlierEntries(ctx, d.records.reader.Follow, firstIndex)
 	})
 	return group.Wait()
 }

@@ -55,10 +55,10 @@ func (x *logIndex) addEntry(entry *verdicts.Entry) {
 	x.summaries[entry.Log] = summary
 }
 
-// loadEarlierEntries adds the entries below endIndex, which is 0 or the index of an entry. It outlasts any outage.
-func (x *logIndex) loadEarlierEntries(ctx context.Context, reader *verdicts.Reader, endIndex uint64) error {
+// loadEarlierEntries adds the entries below endIndex. follow is verdicts.Reader.Follow, which outlasts any outage.
+func (x *logIndex) loadEarlierEntries(ctx context.Context, follow func(context.Context, uint64, func(*verdicts.Entry) error) error, endIndex uint64) error {
 	if endIndex > 0 {
-		if err := reader.Follow(ctx, 0, func(entry *verdicts.Entry) error {
+		if err := follow(ctx, 0, func(entry *verdicts.Entry) error {
 			if x.addEntry(entry); entry.Index >= endIndex {
 				return io.EOF
 			}

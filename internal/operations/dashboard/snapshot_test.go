@@ -1,6 +1,7 @@
 package dashboard
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -58,5 +59,18 @@ func TestLogIndexTakesEntriesInAnyOrder(t *testing.T) {
 	expected := []logSummary{{first, "-01000000", 3, 5, 1, 0}, {second, "-02000000", 4, 5, 0, 2}}
 	if logs, isComplete := index.listLogs(); isComplete || !slices.Equal(logs, expected) {
 		t.Fatalf("logs are %+v, complete: %t; expected %+v, incomplete", logs, isComplete, expected)
+	}
+}
+
+func TestLogIndexIsCompleteAfterTheEarlierEntries(t *testing.T) {
+	index := &newRecordStore(protocoltest.NewGenesis(1), nil).logs
+	err := index.loadEarlierEntries(t.Context(), func(_ context.Context, next uint64, handle func(*verdicts.Entry) error) (err error) {
+		for ; err == nil && next < 100; next++ {
+			err = handle(&verdicts.Entry{Index: next, Record: protocol.Record{Verdict: &protocol.Verdict{Epoch: next}}})
+		}
+		return err
+	}, 7)
+	if logs, isComplete := index.listLogs(); err != nil || !isComplete || len(logs) != 1 || logs[0].FirstEpoch != 0 || logs[0].EndEpoch != 8 {
+		t.Fatalf("logs are %+v, complete: %t, error %v; expected epochs 0 to 7", logs, isComplete, err)
 	}
 }
