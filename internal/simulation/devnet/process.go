@@ -35,6 +35,8 @@ type process struct {
 	// isExitExpected is set by whoever is about to end the process or to make it fail.
 	isExitExpected atomic.Bool
 	exited         chan struct{}
+	// lastCPUSeconds is the last reading of the running process, which stands in for a failed one.
+	lastCPUSeconds atomic.Value
 }
 
 // supervisor starts the nodes and remembers their latest processes.

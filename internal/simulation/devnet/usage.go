@@ -22,7 +22,11 @@ func (c *Cluster) GetCPUSeconds() map[deployment.Role]float64 {
 
 func (p *process) getCPUSeconds() float64 {
 	if !p.hasExited() {
-		if cpuSeconds, err := readCPUSeconds(p.command.Process.Pid); err == nil || !p.isReaped() {
+		if cpuSeconds, err := readCPUSeconds(p.command.Process.Pid); err == nil {
+			p.lastCPUSeconds.Store(cpuSeconds)
+			return cpuSeconds
+		} else if !p.isReaped() {
+			cpuSeconds, _ = p.lastCPUSeconds.Load().(float64)
 			return cpuSeconds
 		}
 		<-p.exited
