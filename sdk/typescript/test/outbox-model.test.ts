@@ -14,7 +14,7 @@ import { isUnresolved } from "../src/client/write-order.js";
 import { WriteQueue } from "../src/client/write-queue.js";
 import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
-import { type Hex, hexToBytes, ZERO_HASH } from "../src/protocol/bytes.js";
+import { type Hex, hexToBytes } from "../src/protocol/bytes.js";
 import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { hashBytes } from "../src/protocol/hash.js";
 import type { Write } from "../src/protocol/write.js";
@@ -644,24 +644,6 @@ test("a revoked publisher cancels its write", (context) =>
     const write = await createPendingWrite();
     provider.rotateKey();
     assert.equal((await tab.publisher.cancelWrite({ scope: tab.scope, policy: "require", isWrite: true }, write)).state, "failed");
-  }));
-
-test("a publisher restores a value that a migration deleted", (context) =>
-  runInVirtualTime(context, async () => {
-    const model = new Model(0);
-    const { provider } = model;
-    provider.isHealthy = true;
-    const { scope, publisher, queue } = model.openTab(false);
-    const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
-    await publisher.applyMutation(call, { key, value: Buffer.from("value"), expectedVersion: undefined });
-    const lost = getElement(provider.listRecords(key), 0);
-    const tombstone = { ...lost, version: 2, tombstone: true, valueHash: ZERO_HASH, signer: provider.log.descriptor.owner };
-    provider.records.set(key, [lost, { ...tombstone, registrationVersion: 0, signature: "01".repeat(64) }]);
-    provider.pruneEntries();
-    provider.generation++;
-    await queue.resendPending(call, key);
-    const restored = provider.listRecords(key).at(-1);
-    assert.deepEqual([restored?.version, restored?.valueHash, restored?.operationId], [3, lost.valueHash, lost.operationId]);
   }));
 
 /** Deletes one key at a rate that the provider takes, except for 15 s. The last calls must all succeed. */

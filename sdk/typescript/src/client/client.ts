@@ -26,7 +26,6 @@ import { Sender } from "./send.js";
 import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
 import { Tracker } from "./tracker.js";
-import { confirmValue } from "./values.js";
 import { WriteQueue } from "./write-queue.js";
 
 /** `close` waits this long for the store, or until its deadline if that is later. A blocked store then closes when it can. */
@@ -152,7 +151,7 @@ export class Client {
         throw new TallyrodError("invalid", "write is not a WriteStatus");
       const call = { scope, isWrite: true, policy: selectPolicy(this.#context.options, confirmation) };
       const status = await this.#tracker.waitForState(scope, write, state);
-      return status.confirmed ? status : this.#confirmValue(call, this.#sender.enforcePolicy(call, status));
+      return status.confirmed ? status : this.#sender.enforcePolicy(call, status);
     };
     return this.#context.scope.run(wait, { signal });
   }
@@ -246,12 +245,8 @@ export class Client {
     );
   }
 
-  async #confirmValue(call: Call, status: Promise<WriteStatus>): Promise<WriteStatus> {
-    return confirmValue(this.#context.network, this.#tracker, call, await status);
-  }
-
   #write(mutation: Mutation, options: CallOptions): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#confirmValue(call, this.#publisher.applyMutation(call, mutation))).finally(() =>
+    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() =>
       runDetached(this.#tracker.resumeWrites()),
     );
   }

@@ -154,13 +154,11 @@ export function recordInspection(entries: OutboxEntry[], outcomes: Outcome[], in
   }
   for (const holder of inspection.holders) {
     const { write, receipt } = holder;
-    const lost = write.tombstone && write.signer === inspection.log.descriptor.owner ? findLostWrite(entries, write) : undefined;
-    const own = lost ?? (inspection.log.acceptsBinding(write) ? undefined : findOwnWrite(entries, write, false));
+    const own = inspection.log.acceptsBinding(write) ? undefined : findOwnWrite(entries, write, false);
     // A migration without the aggregators can lose confirmed writes, so only a later write in the initial state shows that the successor has them.
     for (const entry of entries.filter(isPending)) {
       if (own && entry.isConfirmed && entry.sequence < own.sequence) Object.assign(entry, { state: "receipted", receipt });
     }
-    if (lost) restoreLostValue(entries, lost, write.version);
     recordReceipt(entries, outcomes, holder, true, inspection);
     const loser = entries.find((entry) => isPending(entry) && entry.write.version === write.version);
     if (!loser) continue;
@@ -189,25 +187,6 @@ function stopDependents(entries: OutboxEntry[], foreignVersion: number, inspecti
     else if (entry.isUnconditional && entry.write.operationId === inspection.awaitedId) entry.knownVersion = inspection.version;
     else failEntry(entry, "failed", inspection);
   }
-}
-
-/** Returns the pending write that a migration has replaced by the given tombstone for lack of its value. */
-function findLostWrite(entries: OutboxEntry[], { operationId, version }: Write): OutboxEntry | undefined {
-  return entries
-    .filter(isPending)
-    .find(({ write }) => write.operationId === operationId && write.version + 1 === version && !write.tombstone);
-}
-
-/** Moves `lost` above the tombstone with `version`. */
-function restoreLostValue(entries: OutboxEntry[], lost: OutboxEntry, version: number): void {
-  const pending = entries.filter(isPending);
-  const affected = pending.slice(pending.indexOf(lost));
-  for (const entry of affected) {
-    entry.knownVersion = Math.max(entry.knownVersion, version);
-    if (entry.write.version <= version) entry.state = "queued";
-  }
-  assignVersion(lost, version + 1);
-  renumberQueued(affected, version + 1);
 }
 
 /**

@@ -1,5 +1,5 @@
 import { EpochResponse, MAX_UPLOADED_RECEIPTS, ViewStatus } from "./attestation.js";
-import { bytesToHex, type Hex } from "./bytes.js";
+import type { Hex } from "./bytes.js";
 import { check } from "./check.js";
 import { bool, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
 import { type Endpoint, getQuorum, type LogConfiguration, MAX_GROUP_SIZE } from "./configuration.js";
@@ -65,12 +65,6 @@ export const RelayedBoundaries = struct({
   boundaries: list(struct({ member: uint, boundary: EpochResponse, signature }), MAX_GROUP_SIZE),
 });
 
-/** The response of `/v1/relay/values`. Each `path` leads from the view to the root that its member signs. */
-export const ValueConfirmation = struct({
-  configurationSequence: uint,
-  signatures: list(struct({ member: uint, path: BatchPath, signature }), MAX_GROUP_SIZE),
-});
-
 /** Group 0 of one configuration of a log. Each method throws unless its members signed the message. */
 export class Cosigners {
   readonly sequence: number;
@@ -125,15 +119,6 @@ export class Cosigners {
         await this.#verifyStatement(member, signature, "boundary", nonceRoot, encode(EpochResponse, boundary));
         return boundary;
       }),
-    );
-  }
-
-  /** Checks that a quorum of distinct members has signed for the values under `view`. */
-  async verifyValues(view: TreeHead, { signatures }: Infer<typeof ValueConfirmation>): Promise<void> {
-    check(new Set(signatures.map(({ member }) => member)).size >= this.quorum, `values are not signed by ${this.quorum} distinct members`);
-    const leaf = hashHex(Prefix.batchLeaf, bytesToHex(encode(TreeHead, view)));
-    await Promise.all(
-      signatures.map(({ member, path, signature }) => this.#verifyStatement(member, signature, "values", computeBatchRoot(path, leaf))),
     );
   }
 
