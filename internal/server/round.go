@@ -22,7 +22,7 @@ func (r *replica) runRounds(ctx context.Context) error {
 	for ctx.Err() == nil && err == nil {
 		step, progress := sequencing.Step{Wait: sequencing.WaitForWork}, r.confirmer.getStatus()
 		r.sequencer.update(func(core *sequencingCore, now time.Duration) {
-			core.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: progress.ReplayedSize, ValuesSize: progress.ValuesSize, IsUnreachable: progress.IsUnreachable})
+			core.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: progress.ReplayedSize, IsUnreachable: progress.IsUnreachable})
 			step = core.NextStep(now, uint64(max(0, time.Now().UnixMilli())), !r.reads.IsEmpty() || !r.writes.IsEmpty())
 		})
 		if r.performStep(ctx, &step); step.Wait != sequencing.WaitNone {

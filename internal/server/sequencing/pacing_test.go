@@ -15,6 +15,7 @@ type greedyWriter struct {
 	isUnreachable        bool
 	// The aggregators report their progress every reportInterval, or at once.
 	reportInterval time.Duration
+	roundTrip      time.Duration
 }
 
 type greedyResult struct {
@@ -28,6 +29,13 @@ func (g greedyWriter) run() (result greedyResult) {
 	const stepCount = int(time.Second / step)
 	c := &Core[string]{pacer: newPacer(Config{TickInterval: step})}
 	total, taken := writeVolume{writeCount: g.initialLag}, writeVolume{}
+	sentBytes, reports := 0, make([]uint64, 1+g.roundTrip/step)
+	for range 20 { // Earlier reads have shown the round trip.
+		c.pacer.roundTime = -g.roundTrip
+		c.pacer.addBatch(0, 100)
+		c.pacer.roundTime = 0
+		c.SetAggregatorProgress(AggregatorProgress{})
+	}
 	c.pacer.addBatch(uint64(g.initialLag), 0)
 	for now := time.Duration(0); now < 10*time.Second; now += step {
 		previousCount := total.writeCount
@@ -38,11 +46,12 @@ func (g greedyWriter) run() (result greedyResult) {
 		}
 		result.maxRoundWrites = max(result.maxRoundWrites, total.writeCount-previousCount)
 		result.maxBacklog = writeVolume{max(result.maxBacklog.writeCount, total.writeCount-taken.writeCount), max(result.maxBacklog.byteCount, total.byteCount-taken.byteCount)}
-		taken = writeVolume{min(total.writeCount, taken.writeCount+g.capacity.writeCount/stepCount), min(total.byteCount, taken.byteCount+g.capacity.byteCount/stepCount)}
-		if now%max(g.reportInterval, step) == 0 {
-			c.SetAggregatorProgress(AggregatorProgress{
-				uint64(taken.writeCount), uint64(g.initialLag + taken.byteCount/g.submission.byteCount*g.submission.writeCount), g.isUnreachable,
-			})
+		// The link takes bytes, and the replay the entries that have arrived.
+		sentBytes = min(total.byteCount, sentBytes+g.capacity.byteCount/stepCount)
+		takenCount := min(taken.writeCount+g.capacity.writeCount/stepCount, g.initialLag+sentBytes*g.submission.writeCount/g.submission.byteCount)
+		taken = writeVolume{takenCount, max(0, takenCount-g.initialLag) * g.submission.byteCount / g.submission.writeCount}
+		if reports = append(reports, uint64(takenCount))[1:]; now%max(g.reportInterval, step) == 0 {
+			c.SetAggregatorProgress(AggregatorProgress{ReplayedSize: reports[0], IsUnreachable: g.isUnreachable})
 		}
 		if now%TimerInterval == 0 {
 			c.pacer.sampleReplay()
@@ -63,16 +72,34 @@ func TestWritesFollowTheAggregators(t *testing.T) {
 			}
 		}
 	}
-	if result := (greedyWriter{submission: writeVolume{1, 1 << 20}, capacity: writeVolume{30_000, 20 << 20}}).run(); result.admitted.byteCount < 200<<20 || result.maxBacklog.byteCount > maxUnreceivedBytes+4<<20 {
+	if result := (greedyWriter{submission: writeVolume{1, 1 << 20}, capacity: writeVolume{30_000, 20 << 20}}).run(); result.admitted.byteCount < 190<<20 || result.maxBacklog.byteCount > 5<<20 {
 		t.Errorf("at 20 MiB a second: %+v", result)
+	}
+}
+
+// A read waits for the backlog.
+func TestBulkWritesFillASlowLinkWithoutQueuingOnIt(t *testing.T) {
+	const bytesPerSecond = 5_000_000 / 8
+	for _, submission := range []writeVolume{{1, 400}, {100, 40 << 10}, {1, 32 << 10}, {MaxSubmissionWrites, 200 << 10}} {
+		result := greedyWriter{submission: submission, capacity: writeVolume{30_000, bytesPerSecond}, roundTrip: 20 * time.Millisecond}.run()
+		if maxBytes := bytesPerSecond*3/10 + submission.byteCount*2; result.admitted.byteCount < 9*bytesPerSecond || result.maxBacklog.byteCount > maxBytes {
+			t.Errorf("submissions of %+v: %+v; expected 90%% of the link's rate and a backlog of at most %d bytes", submission, result, maxBytes)
+		}
+	}
+}
+
+func TestDistantAggregatorsDoNotLimitTheBytes(t *testing.T) {
+	result := greedyWriter{submission: writeVolume{1, 4 << 10}, capacity: writeVolume{30_000, 10 << 20}, roundTrip: 300 * time.Millisecond}.run()
+	if result.admitted.byteCount < 70<<20 {
+		t.Errorf("%+v; expected 70%% of 10 MiB a second, including the start", result)
 	}
 }
 
 func TestStalledAndUnreachableAggregatorsLeaveAMinimumRate(t *testing.T) {
 	for _, submission := range pacedSubmissions {
 		for isUnreachable, rate := range map[bool]int{false: DefaultMinWriteRate, true: outageWriteRate} {
-			actual, expected := greedyWriter{submission: submission, isUnreachable: isUnreachable}.run().admitted.writeCount, 10*rate+baseUnreplayedEntries
-			if actual < expected-int(float64(rate)*windowSpan.Seconds()) || actual > expected+2*submission.writeCount {
+			actual, expected := greedyWriter{submission: submission, isUnreachable: isUnreachable}.run().admitted.writeCount, 10*rate+baseUnreplayedBytes/400
+			if actual < expected-int(float64(rate)*windowSpan.Seconds()) || actual > expected+2*submission.writeCount+rate/10 {
 				t.Errorf("%d writes are admitted in submissions of %+v with isUnreachable %t; expected %d", actual, submission, isUnreachable, expected)
 			}
 		}
@@ -124,7 +151,7 @@ func TestPacedLeaderProposesReadsAtOnceAndReportsQueuedWrites(t *testing.T) {
 	if c.Tick(RequestTimeout / 3); !c.GetStatus().AreWritesQueued {
 		t.Error("the status does not report the queued writes")
 	}
-	c.SetAggregatorProgress(AggregatorProgress{ReplayedSize: 2 * baseUnreplayedEntries, ValuesSize: 2 * baseUnreplayedEntries})
+	c.SetAggregatorProgress(AggregatorProgress{ReplayedSize: 2 * baseUnreplayedEntries})
 	if count := runRound(); count != 2 {
 		t.Errorf("%d writes are proposed after the aggregators caught up; expected 2", count)
 	}

@@ -16,7 +16,9 @@ func encodeTestSubmission(sequence uint64, valueBytes int) []byte {
 
 func requireAdmission(t *testing.T, w *proposalWindow, now time.Duration, arrivals, expected [][]byte, expectedDroppedBytes int) {
 	t.Helper()
-	admitted, droppedBytes := w.admit(now, uint64(now.Milliseconds()), arrivals, new(newPacer(Config{})))
+	unlimited := newPacer(Config{})
+	unlimited.replayedBytes = maxBacklogBytes
+	admitted, droppedBytes := w.admit(now, uint64(now.Milliseconds()), arrivals, &unlimited)
 	if !slices.EqualFunc(admitted, expected, slices.Equal) || droppedBytes != expectedDroppedBytes {
 		t.Fatalf("the window admitted %d submissions and dropped %d bytes; expected the given %d and %d", len(admitted), droppedBytes, len(expected), expectedDroppedBytes)
 	}
