@@ -164,26 +164,6 @@ func checkImportAcrossMigration(t *testing.T, areWorkersIdle bool) {
 	c.expectContains(c.runCommand("import all.jsonl --config owner.yaml --dry-run"), "0 keys would be written, 10000 unchanged")
 }
 
-func TestLongPublisherRestoresValueLostWithTheProvider(t *testing.T) {
-	testutil.RequireLongTests(t)
-	t.Parallel()
-	c, largeValue := startOwnerCluster(t, 0), strings.Repeat("large", 20_000)
-	publisher := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationWait})
-	c.waitUntilConsistent(publisher, 0)
-	c.readItem(publisher, "demo/key")
-	c.signalRole(deployment.RoleValidator, syscall.SIGSTOP) // No verdict may release the value from the outbox.
-	_, err := publisher.Put(t.Context(), "demo/key", []byte(largeValue))
-	c.expectNoError(err)
-	testutil.WaitUntil(t, commandTimeout, "each aggregator has the value", func() bool { return len(c.listAggregatorBlobs()) == 4 })
-	c.killNodes(deployment.RoleServer)
-	c.deleteAggregatorBlobs()
-	c.signalRole(deployment.RoleValidator, syscall.SIGCONT)
-	c.describeSuccessor()
-	c.startSuccessor(" --delete-missing-values")
-	testutil.WaitUntil(t, commandTimeout, "the value is restored", func() bool { return c.readItem(publisher, "demo/key").Found })
-	c.expectItem(publisher, "demo/key", 3, largeValue)
-}
-
 func TestLongMigrationOfPrunedLogWithMissingValue(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()

@@ -48,7 +48,7 @@ func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
 	}
 	path := m.successor.ListNodes(deployment.RoleServer)[0].InitialStatePath()
 	err = durable.StreamFile(path, 0o600, func(file *os.File) error {
-		return writeInitialState(store.VisitRecords, directory.NewInitialStateWriter(file, true)) // An aggregator needs the order of a listing.
+		return writeInitialState(store.VisitRecords, directory.NewInitialStateWriter(file, true))
 	})
 	if err := errors.Join(err, store.Close()); err != nil {
 		return nil, err

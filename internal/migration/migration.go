@@ -203,7 +203,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
-		err = state.replayUnsaved(branches)
+		state, err = replayWithValues(ctx, network, state, branches)
 	}
 	if err == nil {
 		err = m.resolveConflicts(state)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
@@ -23,6 +24,8 @@ const (
 	// OutcomeValueMissing is the key's latest write and may have been confirmed, but no one provided
 	// its value. The key is deleted, because its earlier value must not be served as current.
 	OutcomeValueMissing Outcome = "value_missing"
+	// OutcomeDropped was never confirmed, and no one provided the latest value of its key. Its writer submits it again.
+	OutcomeDropped Outcome = "dropped"
 	// OutcomeConflict is of a key that has different writes on two branches, either of which may have been confirmed. The key is deleted.
 	OutcomeConflict Outcome = "conflict"
 )
@@ -50,12 +53,16 @@ type replayedState struct {
 	listed map[protocol.Hash]bool
 	// conflicts is the result of findConflicts.
 	conflicts map[string]uint64
+	// unconfirmedKeys are those whose record is a write that was never confirmed. The replay skips such puts of droppedKeys.
+	unconfirmedKeys, droppedKeys map[string]bool
+	// hasAllValues spares completeValues a second pass over every value.
+	hasAllValues bool
 	// isTrial says that the log is not retired yet.
 	isTrial bool
 }
 
 func newReplayedState(base *mirror.Mirror, saved protocol.TreeHead) *replayedState {
-	return &replayedState{Overlay: base.NewOverlay(), base: base, saved: saved, listed: map[protocol.Hash]bool{}}
+	return &replayedState{Overlay: base.NewOverlay(), base: base, saved: saved, listed: map[protocol.Hash]bool{}, unconfirmedKeys: map[string]bool{}}
 }
 
 // replaySaved replays up to the saved head. It fetches the entries at which the mirror has stopped for lack of a value.
@@ -119,7 +126,31 @@ func (s *replayedState) replayUnsaved(branches []rankedBranch) (err error) {
 // a write of it has lost, so do the key's later ones, which would otherwise replace the winner.
 func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
 	previousWrites := map[string]protocol.Hash{}
-	return func(page *follow.Page) error { return s.ApplyBranchPage(page, previousWrites, s.addLaterWrite) }
+	return func(page *follow.Page) error {
+		return s.ApplyBranchPage(s.dropPuts(page), previousWrites, func(index uint64, write *protocol.Write, violation string) {
+			if s.addLaterWrite(index, write, violation); violation == "" {
+				s.unconfirmedKeys[write.Key] = true
+			}
+		})
+	}
+}
+
+// dropPuts returns page with empty entries in place of the puts of droppedKeys.
+func (s *replayedState) dropPuts(page *follow.Page) *follow.Page {
+	if len(s.droppedKeys) == 0 {
+		return page
+	}
+	kept := *page
+	kept.Entries = slices.Clone(page.Entries)
+	for offset, write := range follow.DecodeWrites(page.Entries) {
+		if write != nil && !write.Tombstone && s.droppedKeys[write.Key] {
+			if kept.Entries[offset] = nil; !s.listed[write.Hash()] {
+				s.addLaterWrite(page.Start.Size+uint64(offset), write, "")
+				s.laterWrites[len(s.laterWrites)-1].Outcome = OutcomeDropped
+			}
+		}
+	}
+	return &kept
 }
 
 func (s *replayedState) markListed(page *follow.Page) error {

@@ -7,8 +7,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
@@ -161,6 +161,32 @@ func (d *valueDownload) lacksFirstValue(source *mirror.PacedSource, err error) b
 	return isServing
 }
 
+// replayWithValues returns saved with the writes of branches. A cosignature covers values, but a longer branch may be that of a node
+// which holds none, or of a faulty one. So it drops the puts that were never confirmed if no node provides their key's latest value.
+func replayWithValues(ctx context.Context, network *follow.Network, saved *replayedState, branches []rankedBranch) (*replayedState, error) {
+	for droppedKeys := map[string]bool{}; ; {
+		state := *saved
+		state.Overlay, state.laterWrites, state.listed = saved.Clone(), slices.Clone(saved.laterWrites), maps.Clone(saved.listed)
+		state.unconfirmedKeys, state.droppedKeys = map[string]bool{}, droppedKeys
+		if err := state.replayUnsaved(branches); err != nil || len(state.unconfirmedKeys) == 0 {
+			return &state, err
+		}
+		remaining, err := state.fetchMissingValues(ctx, network)
+		if state.hasAllValues = err == nil; !errors.As(err, new(*mirror.IncompleteError)) {
+			return &state, err
+		}
+		previousCount := len(droppedKeys)
+		for _, missing := range remaining {
+			if state.unconfirmedKeys[missing.Key] {
+				droppedKeys[missing.Key] = true
+			}
+		}
+		if len(droppedKeys) == previousCount {
+			return &state, nil
+		}
+	}
+}
+
 // MissingValuesError lists the keys whose latest value the nodes lack.
 type MissingValuesError struct {
 	Keys []string
@@ -180,6 +206,9 @@ func describeKeys(keys []string) string {
 // completeValues gives every record of state its value, or deletes it if DeleteMissingValues allows that.
 // A value is missing only if 2f+1 aggregators of each configuration have answered that they lack it.
 func (m *migration) completeValues(ctx context.Context, network *follow.Network, state *replayedState) error {
+	if state.hasAllValues {
+		return nil
+	}
 	remaining, err := state.fetchMissingValues(ctx, network)
 	incomplete, isIncomplete := errors.AsType[*mirror.IncompleteError](err)
 	if !isIncomplete {
@@ -199,16 +228,12 @@ func (m *migration) completeValues(ctx context.Context, network *follow.Network,
 }
 
 // deleteMissingValues deletes each record whose value is missing, and returns those keys, sorted.
-// The tombstone has the record's operation ID and binding, so that an outbox that still has the value restores it.
-// That of a registration does not: the owner cannot revoke a publisher that is not registered, so no outbox may register it again.
 func (s *replayedState) deleteMissingValues(ownerKey *protocol.PrivateKey) (keys []string, err error) {
 	missing, err := s.ListMissingValues()
 	versions := map[string]uint64{}
 	for _, record := range missing {
-		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: record.Binding, OperationID: record.OperationID}
-		if strings.HasPrefix(record.Key, protocol.RegistrationPrefix) {
-			_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
-		}
+		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: record.Binding}
+		_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
 		s.base.Log.SignBoundWrite(tombstone, ownerKey)
 		versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.SetRecord(tombstone))
 	}

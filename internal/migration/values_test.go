@@ -58,9 +58,43 @@ func TestValueIsDeletedOnlyAfterAQuorumLacksIt(t *testing.T) {
 	defer state.base.Close()
 	expectNoError(t, m.completeValues(t.Context(), newListingNetwork(log, "third", "third", "third", "third"), state))
 	for key, written := range log.Records {
-		if record, err := state.ReadRecord(key); err != nil || record.Tombstone != (key == "lost") || record.OperationID != written.OperationID {
-			t.Errorf("key %q has record %+v, error %v; expected only the lost value's deletion, with its operation ID", key, record, err)
+		if record, err := state.ReadRecord(key); err != nil || record.Tombstone != (key == "lost") || record.Tombstone == (record.OperationID == written.OperationID) {
+			t.Errorf("key %q has record %+v, error %v; expected only the lost value's deletion, with a new operation ID", key, record, err)
 		}
 	}
 	loadSuccessor(t, state)
+}
+
+func TestOnlyAnUnconfirmedPutWithoutItsValueIsDropped(t *testing.T) {
+	log := newSavedLog()
+	base := newBase(t, log)
+	log.AppendWrite(log.NewWrite("owner", "overwritten", []byte("confirmed")))
+	confirmedSize := log.Size()
+	for _, key := range []string{"overwritten", "later"} {
+		log.AppendWrite(log.NewWrite("owner", key, []byte(key)))
+	}
+	delete(log.Values, log.Records["overwritten"].ValueHash)
+	page, err := follow.NewPage(base.GetHead().Size, listEntries(log, base.GetHead().Size))
+	expectNoError(t, err)
+	m := &migration{Options: Options{OwnerKey: protocoltest.NewKey("owner"), WithoutAggregators: true}}
+	for _, preferredSize := range []uint64{confirmedSize, log.Size()} {
+		state, err := replayWithValues(t.Context(), newNetwork(log), newReplayedState(base, base.GetHead()), []rankedBranch{{branch{page}, preferredSize}})
+		expectNoError(t, err)
+		if err = m.completeValues(t.Context(), newNetwork(log), state); preferredSize > confirmedSize {
+			if !errors.As(err, new(*MissingValuesError)) {
+				t.Errorf("the error for a write that may have been confirmed is %v; expected a MissingValuesError", err)
+			}
+			continue
+		}
+		expectNoError(t, err)
+		for _, key := range []string{"overwritten", "later"} {
+			if record, err := state.ReadRecord(key); err != nil || record.GetVersion() != 1 {
+				t.Errorf("key %q has record %+v, error %v; expected version 1", key, record, err)
+			}
+		}
+		if dropped := state.laterWrites[1]; dropped.Outcome != OutcomeDropped || dropped.Version != 2 {
+			t.Errorf("the later writes are %+v; expected that version 2 is dropped", state.laterWrites)
+		}
+		loadSuccessor(t, state)
+	}
 }
