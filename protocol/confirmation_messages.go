@@ -13,11 +13,8 @@ const (
 	RouteConfirmation   = "/v1/confirmation"    // TreeHead, DetachedConfirmation
 )
 
-// Routes of an aggregator of group 0.
-const (
-	RouteCosign = "/v1/cosign" // CosignRequest, CosignResponse
-	RouteView   = "/v1/view"   // ViewQuery, ViewAnswer
-)
+// RouteView is a route of an aggregator of group 0.
+const RouteView = "/v1/view" // ViewQuery, ViewAnswer
 
 const (
 	// MaxConfirmationHold is how long a node may hold a response while it waits for cosignatures.
@@ -38,40 +35,6 @@ type ConfirmedResponse struct {
 func (r *ConfirmedResponse) Code(c *wire.Codec) {
 	r.Receipt.Code(c)
 	wire.Optional(c, &r.Confirmation)
-}
-
-// CosignRequest streams the log to an aggregator and asks for its cosignature.
-type CosignRequest struct {
-	// MinimumSize makes the aggregator wait up to MaxConfirmationHold for a cosigned head of at least this size.
-	MinimumSize uint64
-	// Start is the index of the first entry of Page.
-	Start uint64
-	// Page is nil in the request of a replica that only collects cosignatures.
-	Page *EntriesResponse
-}
-
-// Code implements wire.Message.
-func (r *CosignRequest) Code(c *wire.Codec) {
-	c.Uint(&r.MinimumSize)
-	c.Uint(&r.Start)
-	wire.Optional(c, &r.Page)
-}
-
-// CosignResponse answers a CosignRequest. The server paces its writes by the two sizes, which are unsigned.
-type CosignResponse struct {
-	// ReplayedSize is the size of the aggregator's replayed log.
-	ReplayedSize uint64
-	// ValuesSize is the log size up to which the aggregator has received the values.
-	ValuesSize uint64
-	// Cosignature is the aggregator's latest. It is nil while the aggregator does not cosign.
-	Cosignature *Cosignature
-}
-
-// Code implements wire.Message.
-func (r *CosignResponse) Code(c *wire.Codec) {
-	c.Uint(&r.ReplayedSize)
-	c.Uint(&r.ValuesSize)
-	wire.Optional(c, &r.Cosignature)
 }
 
 // ViewQuery gives an aggregator a view for which the provider has sent no confirmation.

@@ -129,8 +129,6 @@ func TestConfirmationMessagesRoundTrip(t *testing.T) {
 	log := newCosignedLog(protocol.Hash{1})
 	detached, acknowledgment := log.confirmView(t, 5, 9, 9, 30), protocol.Acknowledgment{Epoch: 2}
 	for _, sample := range []wire.Message{
-		&protocol.CosignRequest{MinimumSize: 2, Start: 1, Page: &protocol.EntriesResponse{Entries: log.Entries[1:2]}},
-		&protocol.CosignResponse{ReplayedSize: 9, ValuesSize: 8, Cosignature: new(log.cosigners.Cosign(log.heads[9], 1, getMemberKey(1)))},
 		&protocol.ViewQuery{Log: log.ID, View: log.Checkpoint()},
 		&protocol.ViewAnswer{ConfigurationSequence: 1, Status: protocol.ViewUnknown, Confirmation: detached},
 		&protocol.AttestationBatch{Attestations: []protocol.Attestation{{RejectedCount: 1}}},

@@ -15,7 +15,8 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/api"
+	ledgerapi "github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
@@ -34,15 +35,15 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteEntries: new(protocol.EntriesRequest), protocol.RouteProof: new(protocol.ProofRequest),
 	protocol.RouteRecords: new(protocol.RecordsRequest), protocol.RouteHolder: new(protocol.HolderRequest), protocol.RouteRecordsAt: new(protocol.RecordsAtRequest),
 	protocol.RouteAttest: new(protocol.Attestation), protocol.RouteRelayAttest: new(protocol.Attestation), protocol.RouteAttestBatch: new(protocol.AttestationBatch),
-	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), protocol.RouteCosign: new(protocol.CosignRequest),
+	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), api.RouteCosign: new(api.CosignRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
 	protocol.RouteValues: new(protocol.ValueQuery), protocol.RouteRelayValues: new(protocol.TreeHead),
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
-	protocol.RouteRecordProof: new(protocol.RecordRequest), api.RouteRecords: new(protocol.RecordRequest), api.RouteFindRecord: new(api.LabelRequest),
-	api.RouteHeads: new(api.HeadsRequest), api.RouteState: new(protocol.Hash), api.RouteFinal: new(protocol.Hash),
-	protocol.RouteCommitment: new(protocol.CommitmentRequest), api.RouteRecordTimes: new(protocol.RecordRequest), api.RouteQueuedViews: new(api.QueuedViewsRequest),
-	aggregator.RouteSummary: new(boolField), api.RouteStatus: new(uintField),
+	protocol.RouteRecordProof: new(protocol.RecordRequest), ledgerapi.RouteRecords: new(protocol.RecordRequest), ledgerapi.RouteFindRecord: new(ledgerapi.LabelRequest),
+	ledgerapi.RouteHeads: new(ledgerapi.HeadsRequest), ledgerapi.RouteState: new(protocol.Hash), ledgerapi.RouteFinal: new(protocol.Hash),
+	protocol.RouteCommitment: new(protocol.CommitmentRequest), ledgerapi.RouteRecordTimes: new(protocol.RecordRequest), ledgerapi.RouteQueuedViews: new(ledgerapi.QueuedViewsRequest),
+	aggregator.RouteSummary: new(boolField), ledgerapi.RouteStatus: new(uintField),
 	aggregator.RouteFinalState: new(wire.Empty),
 	protocol.RouteLargestView:  new(wire.Empty),
 	protocol.RouteStoredView:   new(wire.Empty),
@@ -179,7 +180,7 @@ func (g *messageGenerator) generateBody(route string, example wire.Message) []by
 			return transaction.Seal(g.ledgerID, g.log.ID, drawElement(g, g.senderKey, g.signingKey))
 		}
 		switch route {
-		case api.RouteStatus:
+		case ledgerapi.RouteStatus:
 			return fmt.Appendf(nil, `{"from_height":%d}`, *message.(*uintField))
 		case aggregator.RouteGossip, aggregator.RouteSummary, aggregator.RouteFinalState:
 			return wire.Encode(aggregator.SealPeerRequest(g.log.ID, g.senderKey, route, message))

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -19,7 +20,7 @@ import (
 )
 
 func isValuesRequest(route string, body []byte) bool {
-	var entries protocol.EntriesRequest
+	var entries api.PageRequest
 	var records protocol.RecordsRequest
 	return (route == protocol.RouteEntries && wire.Decode(body, &entries) == nil && entries.WithValues) ||
 		(route == protocol.RouteRecords && wire.Decode(body, &records) == nil && records.WithValues)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
@@ -21,11 +22,12 @@ func newServerCommand() *cobra.Command {
 
 func runServer(ctx context.Context, config server.Config) error {
 	if !config.ControlKey.IsZero() { // Only a devnet's server starts with one.
-		disk := new(diskfault.Disk)
+		disk, signsUnconfirmed := new(diskfault.Disk), new(atomic.Bool)
+		config.SetSigningOverride(signsUnconfirmed)
 		config.SetFileSystem(disk.WrapFileSystem(vfs.Default))
 		config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
 			disk.RegisterRoute(n)
-			return netfault.NewFilter(n)
+			return netfault.NewServerFilter(n, signsUnconfirmed)
 		})
 	}
 	return server.Run(ctx, config)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -42,10 +43,11 @@ func (s *cosigningState) getCosignedSize() uint64 {
 
 // cosignWaiter is a held CosignRequest.
 type cosignWaiter struct {
-	call        responder
-	minimumSize uint64
-	arrivalTime time.Time
-	hasPage     bool
+	call         responder
+	minimumSize  uint64
+	arrivalTime  time.Time
+	hasPage      bool
+	withEvidence bool
 }
 
 type cosignWaiters struct {
@@ -89,7 +91,11 @@ func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool
 }
 
 func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
-	waiter.call.Respond(wire.Encode(&protocol.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.Size(), Cosignature: state.cosignature}))
+	response := api.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.Size(), Cosignature: state.cosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
+	if waiter.withEvidence {
+		response.Evidence = state.evidence
+	}
+	waiter.call.Respond(wire.Encode(&response))
 	if waiter.hasPage && state.suspension == "" {
 		a.metrics.cosignDuration.Observe(time.Since(waiter.arrivalTime).Seconds())
 	}
@@ -104,7 +110,7 @@ func (a *aggregator) isServerKey(key protocol.PublicKey) bool {
 }
 
 func (a *aggregator) handleCosign(call *inbound.Call) {
-	var request protocol.CosignRequest
+	var request api.CosignRequest
 	if err := wire.DecodeShared(call.Request, &request); err != nil {
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "%v", err))
 		return
@@ -112,7 +118,7 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 	if a.log.isDiskFull.Load() {
 		request.Page = nil
 	}
-	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil}, maxCosignWaiters/4
+	waiter, limit := cosignWaiter{call, request.MinimumSize, time.Now(), request.Page != nil && len(request.Page.Entries) > 0, request.WithEvidence}, maxCosignWaiters/4
 	if call.IsFromRegisteredNode() {
 		limit = maxCosignWaiters
 	}

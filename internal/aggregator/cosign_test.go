@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,10 +16,10 @@ func (c *cluster) getCosigners() *protocol.Cosigners {
 
 func (c *cluster) waitForCosignature(index int, size uint64) {
 	c.Helper()
-	var response protocol.CosignResponse
+	var response api.CosignResponse
 	c.waitUntil("a cosignature", func() bool {
-		response = protocol.CosignResponse{}
-		c.requireNoError(c.callAggregator(index, protocol.RouteCosign, &protocol.CosignRequest{MinimumSize: size}, &response))
+		response = api.CosignResponse{}
+		c.requireNoError(c.callAggregator(index, api.RouteCosign, &api.CosignRequest{MinimumSize: size}, &response))
 		return response.Cosignature != nil && response.Cosignature.Head.Size >= size
 	})
 	c.requireNoError(c.getCosigners().VerifyCosignature(response.Cosignature))

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -40,8 +41,8 @@ func TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable(t *testing.T) {
 	view := c.server.writeKey("key", "third")
 	var page *protocol.EntriesResponse
 	c.server.editLog(func(*protocoltest.Log) { page = c.server.buildPage(0) })
-	var response protocol.CosignResponse
-	if c.requireNoError(c.callAggregator(0, protocol.RouteCosign, &protocol.CosignRequest{Page: page, MinimumSize: view.Size}, &response)); response.ReplayedSize >= view.Size {
+	var response api.CosignResponse
+	if c.requireNoError(c.callAggregator(0, api.RouteCosign, &api.CosignRequest{Page: &api.Page{EntriesResponse: *page}, MinimumSize: view.Size}, &response)); response.ReplayedSize >= view.Size {
 		t.Fatalf("the node stored %d entries in its reserve", response.ReplayedSize)
 	}
 	for route, request := range map[string]wire.Message{

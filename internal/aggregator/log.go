@@ -33,6 +33,7 @@ type replayedLog struct {
 	// sharedValues is nil without Config.ObjectStorage.
 	sharedValues *objectstore.Values
 	follower     *follow.Follower
+	states       *stateObserver
 	// ledgerView and self are the aggregator's.
 	ledgerView *wait.Value[*ledgerView]
 	self       protocol.PublicKey
@@ -75,7 +76,7 @@ func (a *aggregator) openLog(path string) (err error) {
 	if log.Store, err = openLogStore(path, options); err != nil {
 		return err
 	}
-	a.log = log
+	a.log, log.states = log, newStateObserver(log.Store)
 	a.log.hasBacklog.Store(true)
 	a.log.size.Store(log.Size())
 	if err := log.ImportSeparateValues(filepath.Join(path, separateValuesDirectoryName)); err != nil {
@@ -102,7 +103,7 @@ func (a *aggregator) loadInitialState() error {
 func (l *replayedLog) GetStatus() audit.LogStatus {
 	status, view, now := l.Store.GetStatus(), l.ledgerView.Load(), time.Now()
 	return audit.LogStatus{
-		Size: status.Head.Size, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
+		Size: status.Head.Size, Proposal: status.Proposal, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
 		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.isFetchingValues(view),
 		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
 		OverrunMillis: uint64(l.follower.GetOverrun().Milliseconds()),
@@ -149,6 +150,11 @@ func (l *replayedLog) Prove(size uint64, positions ...uint64) (protocol.RangePro
 		return protocol.RangeProof{}, err
 	}
 	return response.Proof, nil
+}
+
+// ObserveState implements audit.Log.
+func (l *replayedLog) ObserveState(key string) (*protocol.Observation, error) {
+	return l.states.observeState(key)
 }
 
 // ObserveWrite implements audit.Log.

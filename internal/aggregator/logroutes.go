@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -50,9 +51,11 @@ func (a *aggregator) registerLogRoutes() {
 		}
 		return page, err
 	}
-	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
-		a.waitForEntry(ctx, request.Start)
-		return buildPage(ctx, request.WithValues, func() (wire.Message, error) { return a.log.AnswerEntries(request, protocol.Checkpoint{}) })
+	server.Handle(protocol.RouteEntries, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *api.PageRequest) (wire.Message, error) {
+		a.waitForEntry(ctx, request.Start, request.AcceptsProposal)
+		return buildPage(ctx, request.WithValues, func() (wire.Message, error) {
+			return a.log.AnswerPage(request, protocol.Checkpoint{}, protocol.Proposal{})
+		})
 	}))
 	server.Handle(protocol.RouteRecords, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsRequest) (wire.Message, error) {
 		return buildPage(ctx, request.WithValues, func() (wire.Message, error) { return a.log.AnswerRecords(request) })
@@ -63,15 +66,20 @@ func (a *aggregator) registerLogRoutes() {
 	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
 		return a.log.AnswerProof(request, protocol.Checkpoint{})
 	}))
-	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *protocol.HolderRequest) (wire.Message, error) {
+	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(ctx context.Context, request *protocol.HolderRequest) (wire.Message, error) {
 		holder, err := a.log.FindWrite(request.Key, request.Version)
+		if err == nil {
+			a.waitForEntry(ctx, holder.Index, false)
+		}
 		return &holder, err
 	}))
 }
 
-// waitForEntry returns once the log has the entry at index, or after entriesTimeout.
-func (a *aggregator) waitForEntry(ctx context.Context, index uint64) {
+// waitForEntry returns once the log has the entry at index, under its checkpoint unless acceptsProposal is set, or after entriesTimeout.
+func (a *aggregator) waitForEntry(ctx context.Context, index uint64, acceptsProposal bool) {
 	ctx, cancel := context.WithTimeout(ctx, entriesTimeout)
 	defer cancel()
-	_, _ = a.log.size.Until(ctx, func(size uint64) bool { return size > index }) // After the timeout the page is empty.
+	_, _ = a.log.size.Until(ctx, func(size uint64) bool { // After the timeout the page is empty.
+		return size > index && (acceptsProposal || a.log.Store.GetStatus().Checkpoint.Size > index)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
@@ -40,7 +41,7 @@ func (a *aggregator) followLog() error {
 }
 
 // pushPage queues a streamed page, whose first entry has index start, for the replay. It never blocks.
-func (a *aggregator) pushPage(start uint64, page *protocol.EntriesResponse) {
+func (a *aggregator) pushPage(start uint64, page *api.Page) {
 	a.log.follower.Push(start, page)
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
@@ -43,7 +44,7 @@ func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
 	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.refuseWithoutDiskSpace(a.intake.handleAttest))
 	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.refuseWithoutDiskSpace(a.intake.handleAttestBatch))
-	server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
+	server.Handle(api.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))
@@ -155,7 +156,7 @@ func (a *aggregator) getStatus() Status {
 	status.IsDiskFull, status.IsDiskLow = a.log.isDiskFull.Load(), a.log.isDiskLow.Load()
 	cosigning := a.cosigning.Load()
 	status.CosignedSize, status.Suspension = cosigning.getCosignedSize(), cosigning.suspension
-	knownSize := max(log.Head.Size, log.Checkpoint.Size)
+	knownSize := max(log.Head.Size, log.Proposal.Head.Size)
 	if view := a.ledgerView.Load(); view != nil {
 		status.TipHeight, status.FinalHeight, status.Delay = view.tipHeader.Height, view.finalHeader.Height, new(view.tip.GetDelay(view.tip.NextEpoch))
 		status.Progress, status.ConvictionCount = view.final.Progress, view.final.ConvictionCount

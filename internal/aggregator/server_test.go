@@ -7,7 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/api"
+	ledgerapi "github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -41,7 +42,7 @@ type mockServer struct {
 	// backlog, if set, answers the requests for entries.
 	backlog atomic.Pointer[backlog]
 	// finalState is nil unless the server has run since before a ledger outage.
-	finalState atomic.Pointer[api.FinalState]
+	finalState atomic.Pointer[ledgerapi.FinalState]
 
 	mutex sync.Mutex
 	log   *protocoltest.Log
@@ -79,7 +80,7 @@ func handleMock[Request any, P wire.Pointer[Request]](s *mockServer, mode *atomi
 }
 
 func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32) {
-	handleEntries := handleMock(s, mode, func(request *protocol.EntriesRequest) (wire.Message, error) {
+	handleEntries := handleMock(s, mode, func(request *api.PageRequest) (wire.Message, error) {
 		if replicaMode(mode.Load()) == modeWithholding {
 			return &protocol.EntriesResponse{Checkpoint: s.log.Checkpoint(), Proof: s.log.Prove(s.log.Size(), request.Start)}, nil
 		}
@@ -88,16 +89,16 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 		if request.Start >= s.store.Size() && request.Start < s.log.Size() {
 			return s.buildPage(request.Start), nil
 		}
-		return s.store.AnswerEntries(request, protocol.Checkpoint{})
+		return s.store.AnswerEntries(&request.EntriesRequest, protocol.Checkpoint{})
 	})
-	handleBacklog := handleWire(1000, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+	handleBacklog := handleWire(1000, func(ctx context.Context, request *api.PageRequest) (wire.Message, error) {
 		source := s.backlog.Load()
 		if !request.WithValues {
 			if err := source.beforeAnswer(ctx); err != nil {
 				return nil, err
 			}
 		}
-		return source.store.AnswerEntries(request, source.checkpoint)
+		return source.store.AnswerEntries(&request.EntriesRequest, source.checkpoint)
 	})
 	listener.Handle(protocol.RouteEntries, maxQueryBytes, func(call *inbound.Call) {
 		if s.backlog.Load() != nil {
@@ -125,7 +126,7 @@ func (s *mockServer) registerRoutes(listener *inbound.Server, mode *atomic.Int32
 	})
 	listener.Handle(protocol.RouteServerState, 0, handleMock(s, new(atomic.Int32), func(*wire.Empty) (wire.Message, error) {
 		if final := s.finalState.Load(); final != nil {
-			return &api.ServerState{Final: *final, Checkpoint: s.log.Checkpoint()}, nil
+			return &ledgerapi.ServerState{Final: *final, Checkpoint: s.log.Checkpoint()}, nil
 		}
 		return nil, errNoLedger
 	}))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -92,8 +93,8 @@ func (i *intake) fetchPeerCosignatures(membership *audit.Membership, size uint64
 
 // fetchPeerCosignature returns nil unless member has cosigned a head of this node's log with at least size entries.
 func (i *intake) fetchPeerCosignature(ctx context.Context, membership *audit.Membership, member int, size uint64) *protocol.Cosignature {
-	var response protocol.CosignResponse
-	err := i.callNode(ctx, membership.Group[member], protocol.RouteCosign, &protocol.CosignRequest{MinimumSize: size}, &response)
+	var response api.CosignResponse
+	err := i.callNode(ctx, membership.Group[member], api.RouteCosign, &api.CosignRequest{MinimumSize: size}, &response)
 	cosignature := response.Cosignature
 	if err != nil || cosignature == nil || cosignature.Member != uint64(member) || cosignature.Head.Size < size || membership.VerifyCosignature(cosignature) != nil {
 		return nil

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"context"
+	"errors"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -103,7 +104,21 @@ func (a *aggregator) newCoreLog() audit.Log { return indexedLog{a.log, a.writes,
 
 // newUploadLog returns the log for the goroutine of an upload, which waits for each lookup.
 func (a *aggregator) newUploadLog() audit.Log {
-	return indexedLog{a.log, a.writes, func(lookup writeLookup) writeLocation { return a.writes.awaitLookup(a.ctx, lookup) }}
+	return uploadLog{indexedLog{a.log, a.writes, func(lookup writeLookup) writeLocation { return a.writes.awaitLookup(a.ctx, lookup) }}, a}
+}
+
+type uploadLog struct {
+	indexedLog
+	aggregator *aggregator
+}
+
+// ObserveState implements audit.Log.
+func (l uploadLog) ObserveState(key string) (*protocol.Observation, error) {
+	if observation, err := l.indexedLog.ObserveState(key); !errors.Is(err, audit.ErrLookupPending) {
+		return observation, err
+	}
+	l.aggregator.waitForEntry(l.aggregator.ctx, l.Size()-1, false)
+	return l.indexedLog.ObserveState(key)
 }
 
 // ObserveWrite implements audit.Log.

@@ -17,17 +17,9 @@ type PageRequest struct {
 
 // Code implements wire.Message.
 func (r *PageRequest) Code(c *wire.Codec) {
-	const withValues, acceptsProposal = 1, 2
-	flags := 0
-	if r.WithValues {
-		flags |= withValues
-	}
-	if r.AcceptsProposal {
-		flags |= acceptsProposal
-	}
-	c.Uint(&r.Start)
-	if flags = c.Count(flags, withValues|acceptsProposal); c.Decoding() {
-		r.WithValues, r.AcceptsProposal = flags&withValues != 0, flags&acceptsProposal != 0
+	r.EntriesRequest.Code(c)
+	if r.AcceptsProposal || c.HasInput() {
+		c.Bool(&r.AcceptsProposal)
 	}
 }
 
@@ -50,6 +42,14 @@ func (p *Page) GetProposal() protocol.Proposal {
 		return *p.Proposal
 	}
 	return p.Checkpoint.AsProposal()
+}
+
+// VerifySignature checks the server's signature on the result of GetProposal.
+func (p *Page) VerifySignature(log *protocol.Log) error {
+	if p.Proposal != nil {
+		return log.VerifyProposal(*p.Proposal)
+	}
+	return log.VerifyCheckpoint(p.Checkpoint)
 }
 
 // CosignRequest streams the log to an aggregator and asks for its cosignature.
@@ -93,4 +93,12 @@ func (r *CosignResponse) Code(c *wire.Codec) {
 	r.Checkpoint.Code(c)
 	wire.Optional(c, &r.Cosignature)
 	wire.Optional(c, &r.Evidence)
+}
+
+// NewPage converts the result of a function that returns a page under a checkpoint.
+func NewPage(response *protocol.EntriesResponse, err error) (*Page, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &Page{EntriesResponse: *response}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -83,14 +84,14 @@ func fetchBranch(ctx context.Context, failover mirror.Failover, start uint64, he
 
 // fetchBranchPage returns at least one entry from index start on that is proven to be under head.
 func fetchBranchPage(source follow.Source, start uint64, head protocol.TreeHead) (*follow.Page, error) {
-	var response protocol.EntriesResponse
-	if err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: start}, &response); err != nil {
+	var response api.Page
+	if err := source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: protocol.EntriesRequest{Start: start}, AcceptsProposal: true}, &response); err != nil {
 		return nil, err
 	} else if len(response.Entries) == 0 {
 		return nil, fmt.Errorf("it has no entry at index %d", start)
 	}
 	response.Values = nil
-	page, err := follow.NewPage(start, response)
+	page, err := follow.NewProposedPage(start, response)
 	if err == nil {
 		page, err = page.Slice(start, head.Size)
 	}

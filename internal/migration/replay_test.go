@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -53,6 +54,8 @@ func newNetwork(logs ...*protocoltest.Log) *follow.Network {
 			log := logs[slices.Index(aggregators, endpoint)]
 			if proof, isProof := request.(*protocol.ProofRequest); isProof {
 				response.(*protocol.ProofResponse).Proof = log.Prove(min(proof.Size, log.Size()), proof.Positions...)
+			} else if page, isPage := request.(*api.PageRequest); isPage {
+				response.(*api.Page).EntriesResponse = listEntries(log, page.Start)
 			} else if entries, isEntries := request.(*protocol.EntriesRequest); isEntries { // A listing is empty.
 				*response.(*protocol.EntriesResponse) = listEntries(log, entries.Start)
 			}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -46,7 +47,11 @@ func TestLastHeadsWithoutEntriesMustAgreeWithStore(t *testing.T) {
 		network := newNetwork(logs...)
 		callUnpruned := network.Call
 		network.Call = func(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
-			if entries, isEntries := request.(*protocol.EntriesRequest); isEntries && entries.Start < stored.Size() {
+			entries, isEntries := request.(*protocol.EntriesRequest)
+			if page, isPage := request.(*api.PageRequest); isPage {
+				entries, isEntries = &page.EntriesRequest, true
+			}
+			if isEntries && entries.Start < stored.Size() {
 				return protocol.Errorf(protocol.CodePruned, "the entry is not retained")
 			}
 			return callUnpruned(ctx, endpoint, route, request, response)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -15,7 +16,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// mockAggregator cosigns the checkpoint of every streamed page.
+// mockAggregator cosigns the head of every streamed page.
 type mockAggregator struct {
 	cosigners *protocol.Cosigners
 	member    int
@@ -26,7 +27,7 @@ type mockAggregator struct {
 	// lacksValues reports that no value has arrived.
 	lacksValues atomic.Bool
 	// inspect, if set, takes each request that has a page.
-	inspect atomic.Pointer[func(*protocol.CosignRequest)]
+	inspect atomic.Pointer[func(*api.CosignRequest)]
 }
 
 // startAuditNodes starts the mock aggregators and the validators.
@@ -39,7 +40,7 @@ func (c *testCluster) startAuditNodes() {
 		server.Handle(protocol.RouteDiskLow, 0, func(call *inbound.Call) {
 			call.Respond(wire.Encode(protocol.Layout(func(c *wire.Codec) { c.Bool(new(mock.isDiskLow.Load())) })))
 		})
-		server.Handle(protocol.RouteCosign, protocol.MaxMessageBytes, inbound.BlockingWire(mock.cosign))
+		server.Handle(api.RouteCosign, protocol.MaxMessageBytes, inbound.BlockingWire(mock.cosign))
 		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
 		c.aggregators, servers = append(c.aggregators, mock), append(servers, server)
 	}
@@ -55,7 +56,7 @@ func (c *testCluster) startAuditNodes() {
 	}
 }
 
-func (m *mockAggregator) cosign(_ context.Context, request *protocol.CosignRequest) (*protocol.CosignResponse, error) {
+func (m *mockAggregator) cosign(_ context.Context, request *api.CosignRequest) (*api.CosignResponse, error) {
 	if m.isDown.Load() {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "aggregator %d is down", m.member)
 	}
@@ -64,13 +65,13 @@ func (m *mockAggregator) cosign(_ context.Context, request *protocol.CosignReque
 			(*inspect)(request)
 		}
 		m.head.Update(func(head *protocol.TreeHead) {
-			if page.Checkpoint.Size > head.Size {
-				*head = page.Checkpoint.TreeHead
+			if page.GetProposal().Head.Size > head.Size {
+				*head = page.GetProposal().Head
 			}
 		})
 	}
 	head := m.head.Load()
-	response := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size}
+	response := &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size}
 	if m.lacksValues.Load() {
 		response.ValuesSize = 0
 	}

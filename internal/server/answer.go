@@ -28,48 +28,67 @@ type responseFrame struct {
 	suffix []byte
 }
 
-// dispatchTick answers the calls of tick that take no confirmation, and holds the others.
-func (r *replica) dispatchTick(tick signedTick) {
-	signingTime := time.Now()
-	r.confirmer.update(func(core *cosigningCore, now time.Duration) { core.AddCheckpoint(now, tick.Checkpoint) })
+var errUnconfirmed = protocol.Errorf(protocol.CodeUnavailable, "2f+1 aggregators did not cosign the log in time; a write may still be applied")
+
+// dispatchTick proposes the head of tick, and holds its calls, whose proofs are built, until that is signed.
+func (r *replica) dispatchTick(tick agreedTick) {
+	agreementTime := time.Now()
+	r.confirmer.update(func(core *cosigningCore, now time.Duration) { core.AddHead(now, tick.Head) })
+	if len(tick.Submissions) == 0 {
+		return
+	}
+	r.heldTickCount.Add(1)
 	for _, pending := range tick.Submissions {
 		r.submitNextParts(&pending.Requests)
+		r.releaseKeys(&pending.Requests)
+		r.metrics.latency.Observe((agreementTime.Sub(r.sequencer.startTime) - pending.SubmitTime).Seconds())
 	}
-	r.runAnswer(tick, func() {
-		heldCount := r.answerCalls(tick, responseFrame{checkpoint: tick.Checkpoint})
-		for _, pending := range tick.Submissions {
-			r.releaseKeys(&pending.Requests)
-			r.metrics.latency.Observe((time.Since(r.sequencer.startTime) - pending.SubmitTime).Seconds())
-		}
-		if heldCount == 0 {
-			r.releaseTick(tick)
-			return
-		}
-		r.heldTickCount.Add(1)
-		r.confirmer.hold(tick.Checkpoint.Size, func(cosignatures []protocol.Cosignature) {
-			r.metrics.holdDuration.Observe(time.Since(signingTime).Seconds())
-			r.runAnswer(tick, func() { r.answerHeldCalls(tick, heldCount, cosignatures) })
-		})
+	release := func(checkpoint protocol.Checkpoint, cosignatures []protocol.Cosignature) {
+		r.metrics.holdDuration.Observe(time.Since(agreementTime).Seconds())
+		r.runAnswer(tick, func() { r.answerTick(tick, checkpoint, cosignatures) })
+	}
+	r.confirmer.update(func(core *cosigningCore, now time.Duration) {
+		core.HoldForCheckpoint(now, tick.Head, tick.Timeout, release)
 	})
 }
 
-func (r *replica) answerHeldCalls(tick signedTick, heldCount int, cosignatures []protocol.Cosignature) {
-	defer r.heldTickCount.Add(-1)
+// answerTick refuses the calls of tick if checkpoint is zero. If that was signed without cosignatures, the calls that take a confirmation wait for it.
+func (r *replica) answerTick(tick agreedTick, checkpoint protocol.Checkpoint, cosignatures []protocol.Cosignature) {
+	if checkpoint.Size == 0 {
+		for _, pending := range tick.Submissions {
+			r.failCalls(&pending.Requests, errUnconfirmed)
+		}
+		r.releaseTick(tick)
+		return
+	}
+	switch heldCount := r.answerCalls(tick, responseFrame{checkpoint: checkpoint}); {
+	case heldCount == 0:
+		r.releaseTick(tick)
+	case cosignatures != nil:
+		r.answerHeldCalls(tick, heldCount, checkpoint, cosignatures)
+	default:
+		r.confirmer.hold(checkpoint.Size, func(cosignatures []protocol.Cosignature) {
+			r.runAnswer(tick, func() { r.answerHeldCalls(tick, heldCount, checkpoint, cosignatures) })
+		})
+	}
+}
+
+func (r *replica) answerHeldCalls(tick agreedTick, heldCount int, checkpoint protocol.Checkpoint, cosignatures []protocol.Cosignature) {
 	var confirmation *protocol.Confirmation
 	if cosignatures != nil {
-		confirmation, _ = protocol.NewConfirmation(tick.Checkpoint.Size, cosignatures, r.store.ReadNode) // A snapshot may have replaced the log.
+		confirmation, _ = protocol.NewConfirmation(checkpoint.Size, cosignatures, r.store.ReadNode) // A snapshot may have replaced the log.
 	}
 	if confirmation != nil {
 		r.metrics.confirmed.Add(float64(heldCount))
 	} else {
 		r.metrics.unconfirmed.Add(float64(heldCount))
 	}
-	r.answerCalls(tick, responseFrame{tick.Checkpoint, receipt.EncodeSuffix(confirmation)})
+	r.answerCalls(tick, responseFrame{checkpoint, receipt.EncodeSuffix(confirmation)})
 	r.releaseTick(tick)
 }
 
 // runAnswer calls answer on this goroutine, which saves a thread wake-up, unless answering tick would take long.
-func (r *replica) runAnswer(tick signedTick, answer func()) {
+func (r *replica) runAnswer(tick agreedTick, answer func()) {
 	writeCount := 0
 	for _, pending := range tick.Submissions {
 		for _, call := range pending.Requests.writes {
@@ -93,7 +112,7 @@ func (r *replica) runLargeAnswers(ctx context.Context) error {
 }
 
 // answerCalls answers the calls of tick that frame is for, and returns the number of the others.
-func (r *replica) answerCalls(tick signedTick, frame responseFrame) (skippedCount int) {
+func (r *replica) answerCalls(tick agreedTick, frame responseFrame) (skippedCount int) {
 	for _, pending := range tick.Submissions {
 		skippedCount += r.answerReads(pending.Requests.reads, frame) + r.answerWrites(pending.Requests.writes, frame)
 	}
@@ -101,6 +120,12 @@ func (r *replica) answerCalls(tick signedTick, frame responseFrame) (skippedCoun
 }
 
 func (r *replica) failRequests(requests *requestGroup, err error) {
+	r.failCalls(requests, err)
+	r.releaseKeys(requests)
+	r.releaseMemory(requests)
+}
+
+func (r *replica) failCalls(requests *requestGroup, err error) {
 	for _, read := range requests.reads {
 		read.call.Fail(err)
 	}
@@ -112,8 +137,6 @@ func (r *replica) failRequests(requests *requestGroup, err error) {
 		counter = r.metrics.overloaded
 	}
 	counter.Add(float64(len(requests.reads) + len(requests.writes)))
-	r.releaseKeys(requests)
-	r.releaseMemory(requests)
 }
 
 // releaseKeys ends the count of requests against the limit of unanswered keys. A held response counts only as memory.
@@ -130,7 +153,8 @@ func (g *requestGroup) countKeys() (keyCount int) {
 	return keyCount
 }
 
-func (r *replica) releaseTick(tick signedTick) {
+func (r *replica) releaseTick(tick agreedTick) {
+	defer r.heldTickCount.Add(-1)
 	r.recordLatency(tick)
 	for _, pending := range tick.Submissions {
 		r.releaseMemory(&pending.Requests)

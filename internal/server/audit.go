@@ -71,6 +71,8 @@ func (r *replica) answerServerState(context.Context, *wire.Empty) (*api.ServerSt
 	final, err := r.ledger.getFinalState()
 	if err != nil {
 		return nil, err
+	} else if r.getCheckpointSize() == 0 {
+		return nil, errNoCheckpoint
 	}
-	return &api.ServerState{Final: *final, Checkpoint: r.sequencer.getCheckpoint()}, nil
+	return &api.ServerState{Final: *final, Checkpoint: r.confirmer.getCheckpoint()}, nil
 }

@@ -18,7 +18,9 @@ func newFollowerWithoutLedger() *ledgerFollower {
 	r := &replica{
 		node: &node.Node{Genesis: genesis}, log: protocol.NewLog(genesis.Log.Descriptor, nil), signingKey: protocoltest.NewKey("server"), sequencer: new(sequencer),
 	}
-	r.sequencer.status.Store(&sequencing.Status{Checkpoint: r.log.SignCheckpoint(protocol.TreeHead{Size: 1}, r.signingKey)})
+	r.sequencer.replica, r.confirmer = r, new(confirmer)
+	r.sequencer.status.Store(new(sequencing.Status))
+	r.confirmer.checkpoint.Store(new(r.log.SignCheckpoint(protocol.TreeHead{Size: 1}, r.signingKey)))
 	return &ledgerFollower{replica: r, ledgerID: genesis.ID(), storedConfigurations: []protocol.LogConfiguration{genesis.Log}}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,13 +55,21 @@ type Config struct {
 	// ObjectStorage takes large values off the local disk, and keeps entries retrievable after Retention. It is off by
 	// default because it needs a bucket; set it if the values outgrow the disk or history must stay (journal/object-storage.md).
 	ObjectStorage *objectstore.Config `yaml:"object_storage,omitempty"`
+	// SignsUnconfirmed signs each head before the aggregators have it. Clients with the policy wait or background then get answers without
+	// an aggregator quorum, and background saves their round trip. It is off because a restore of the voters can then convict the provider, and
+	// slow links can make it unverified. Set it only if those clients' availability matters more (journal/signing-last.md).
+	SignsUnconfirmed bool `yaml:"signs_unconfirmed,omitempty"`
 
-	watchedFile string
-	fileSystem  vfs.FS
+	signingOverride *atomic.Bool
+	watchedFile     string
+	fileSystem      vfs.FS
 }
 
 // SetFileSystem replaces the operating system's file system for the Raft log and the store.
 func (c *Config) SetFileSystem(fileSystem vfs.FS) { c.fileSystem = fileSystem }
+
+// SetSigningOverride makes the replica act as with SignsUnconfirmed whenever isEnabled is true.
+func (c *Config) SetSigningOverride(isEnabled *atomic.Bool) { c.signingOverride = isEnabled }
 
 // WatchFile makes the replica read the configuration at path every second. A
 // higher MembershipVersion there replaces Peers and Voters without a restart, and Edges always applies.
@@ -79,6 +88,7 @@ func (c *Config) normalize() error {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
 	c.Retention = cmp.Or(c.Retention, 7*24*time.Hour)
 	c.setDefaultSizes(memory.GetLimit())
+	c.signingOverride = cmp.Or(c.signingOverride, new(atomic.Bool))
 	c.fileSystem = cmp.Or(c.fileSystem, vfs.Default)
 	switch {
 	case c.SigningKeyFile == "":

@@ -3,8 +3,10 @@ package server
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -18,8 +20,8 @@ import (
 const maxPushPages = 3
 
 type (
-	// releaseFunction takes the cosignatures of a quorum, or nil.
-	releaseFunction = func([]protocol.Cosignature)
+	// releaseFunction takes the fields of a cosigning.Release.
+	releaseFunction = func(protocol.Checkpoint, []protocol.Cosignature)
 	cosigningCore   = cosigning.Core[releaseFunction]
 )
 
@@ -28,7 +30,8 @@ type confirmer struct {
 	replica   *replica
 	startTime time.Time
 	// pushes is bounded by the core's limit of unanswered pushes.
-	pushes *queue.Queue[cosigning.Push]
+	pushes     *queue.Queue[cosigning.Push]
+	checkpoint atomic.Pointer[protocol.Checkpoint]
 
 	mutex      sync.Mutex
 	core       *cosigningCore
@@ -36,8 +39,19 @@ type confirmer struct {
 }
 
 func newConfirmer(r *replica) *confirmer {
-	core := cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: r.node.Genesis.ID(), Identity: r.log, Log: r.store})
-	return &confirmer{replica: r, startTime: time.Now(), pushes: queue.New[cosigning.Push](), core: core}
+	core := cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: r.node.Genesis.ID(), Identity: r.log, SigningKey: r.signingKey, Log: r.store})
+	f := &confirmer{replica: r, startTime: time.Now(), pushes: queue.New[cosigning.Push](), core: core}
+	f.checkpoint.Store(new(protocol.Checkpoint))
+	return f
+}
+
+// getCheckpoint returns the latest checkpoint, whose size is 0 before the first.
+func (f *confirmer) getCheckpoint() protocol.Checkpoint { return *f.checkpoint.Load() }
+
+func (f *confirmer) getProposal() protocol.Proposal {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.core.GetProposal()
 }
 
 func (f *confirmer) getStatus() cosigning.Status {
@@ -58,7 +72,11 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	f.mutex.Lock()
 	now := time.Since(f.startTime)
 	f.core.SetLeader(now, f.replica.cluster.GetStatus().Leader)
+	f.core.SetSignsUnconfirmed(f.replica.config.SignsUnconfirmed || f.replica.config.signingOverride.Load())
 	event(f.core, now)
+	if checkpoint := f.core.GetStatus().Checkpoint; checkpoint != f.getCheckpoint() {
+		f.checkpoint.Store(new(checkpoint))
+	}
 	effects, dueHolds := f.core.TakeEffects(), f.valueHolds.takeDue(f.core.GetStatus(), now)
 	for _, push := range effects.Pushes {
 		f.pushes.Add(push)
@@ -73,7 +91,7 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 		node.FlushPeers()
 	}
 	for _, release := range effects.Releases {
-		release.Held(release.Cosignatures)
+		release.Held(release.Checkpoint, release.Cosignatures)
 	}
 	for _, hold := range dueHolds {
 		hold.respond()
@@ -81,8 +99,10 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 }
 
 // hold calls release once the log's prefix of size is confirmed, or is not in time.
-func (f *confirmer) hold(size uint64, release releaseFunction) {
-	f.update(func(core *cosigningCore, now time.Duration) { core.Hold(now, size, release) })
+func (f *confirmer) hold(size uint64, release func([]protocol.Cosignature)) {
+	f.update(func(core *cosigningCore, now time.Duration) {
+		core.Hold(now, size, func(_ protocol.Checkpoint, cosignatures []protocol.Cosignature) { release(cosignatures) })
+	})
 }
 
 func (f *confirmer) receiveAnnouncement(call *inbound.Call) {
@@ -102,7 +122,7 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 	var requests [][]byte
 	return f.pushes.Consume(ctx, func(pushes []cosigning.Push) error {
 		for _, push := range pushes {
-			if requests == nil || push.Start != encoded.Start || push.Checkpoint != encoded.Checkpoint {
+			if encoded.To = push.To; requests == nil || push != encoded {
 				encoded, requests = push, f.encodeRequests(push)
 			}
 			var started []transport.PendingCall
@@ -112,7 +132,7 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 			}
 			if client, err := dial(push.To); err == nil {
 				for _, request := range requests {
-					started = append(started, client.Start(ctx, protocol.RouteCosign, request))
+					started = append(started, client.Start(ctx, api.RouteCosign, request))
 				}
 			}
 			calls.Go(func() { f.finishPush(ctx, push, started) })
@@ -125,13 +145,15 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
 	// Four more copies of each value could fill the uplink. The aggregators then fetch them from the other replicas.
 	withValues := f.replica.cluster.GetStatus().Leader == f.replica.key && !f.replica.sequencer.getStatus().IsUplinkBusy
-	for start, size := push.Start, push.Checkpoint.Size; ; {
-		request := protocol.CosignRequest{Start: start}
+	for start, size := push.Start, push.Proposal.Head.Size; ; {
+		request := api.CosignRequest{Start: start, WithEvidence: push.WithEvidence}
 		if start < size {
 			// Without the page, as after a snapshot, the aggregator fetches the entries from another replica.
-			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint, withValues); request.Page != nil {
+			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint, push.Proposal, withValues); request.Page != nil {
 				start += uint64(len(request.Page.Entries))
 			}
+		} else if push.Checkpoint.Size > 0 {
+			request.Page = &api.Page{EntriesResponse: protocol.EntriesResponse{Checkpoint: push.Checkpoint}}
 		}
 		if request.Page == nil || start == size || len(requests) == maxPushPages-1 {
 			request.MinimumSize = size
@@ -144,9 +166,9 @@ func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
 func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started []transport.PendingCall) {
 	ctx, cancel := context.WithTimeout(ctx, cosigning.PushTimeout)
 	defer cancel()
-	var answer *protocol.CosignResponse
+	var answer *api.CosignResponse
 	for index := range started {
-		answer = new(protocol.CosignResponse)
+		answer = new(api.CosignResponse)
 		if encoded, err := started[index].Finish(ctx); err != nil || wire.Decode(encoded, answer) != nil {
 			answer = nil
 		}

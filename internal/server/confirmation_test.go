@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -98,7 +99,7 @@ func TestStreamCarriesSmallValuesOnly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	var valueLengths sync.Map
-	c.aggregators[0].inspect.Store(new(func(request *protocol.CosignRequest) {
+	c.aggregators[0].inspect.Store(new(func(request *api.CosignRequest) {
 		page := request.Page
 		if _, err := page.Proof.Verify(page.Checkpoint.TreeHead); err != nil {
 			t.Errorf("page from index %d: %v", request.Start, err)

@@ -100,7 +100,8 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	r.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
-	if l.view.Store(view); !postsCommitments {
+	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetLedger(view.tip, view.final) })
+	if l.view.Store(view); !postsCommitments || r.confirmer.getCheckpoint().Size == 0 {
 		return l.configurations.Update(view.final)
 	}
 	return errors.Join(l.post(ctx, view), l.configurations.Update(view.final))
@@ -115,7 +116,7 @@ func (r *replica) setConfigurations(active []protocol.LogConfiguration, others .
 // post submits the commitment and the cross-checks that the tip lacks.
 func (l *ledgerFollower) post(ctx context.Context, view *ledgerView) error {
 	r, previousCount := l.replica, l.committer.SignedCount
-	transactions, err := l.committer.Reconcile(sequencing.Tip{State: view.tip, Height: view.tipHeight}, view.finalHeight, r.sequencer.getCheckpoint(), r.store.ReadNode)
+	transactions, err := l.committer.Reconcile(sequencing.Tip{State: view.tip, Height: view.tipHeight}, view.finalHeight, r.confirmer.getCheckpoint(), r.store.ReadNode)
 	if err != nil {
 		return err
 	}
@@ -142,7 +143,7 @@ func (l *ledgerFollower) answerCommitment(_ context.Context, request []byte) ([]
 	if err != nil {
 		return nil, err
 	}
-	checkpoint, commitment := r.sequencer.getCheckpoint(), l.served.Load()
+	checkpoint, commitment := r.confirmer.getCheckpoint(), l.served.Load()
 	if commitment == nil || commitment.Epoch != epoch || commitment.Checkpoint != checkpoint {
 		commitment = new(r.log.SignCommitment(l.ledgerID, epoch, checkpoint, r.signingKey))
 		l.served.Store(commitment)

@@ -28,13 +28,13 @@ func newMetrics(r *replica) *metrics {
 	addFlag("leader", "1 on the leader.", func() bool { return r.cluster.GetStatus().Leader == r.key })
 	addFlag("serving", "1 while requests are admitted.", func() bool { return r.sequencer.checkServing() == nil })
 	addFlag("root_disputed", "1 while a peer reports another root and none agrees.", func() bool { return r.sequencer.getStatus().IsDisputed })
-	addFlag("cosigning_quorum", "1 while 2f+1 aggregators cosign this replica's checkpoints in time.", func() bool { return r.confirmer.getStatus().HasQuorum })
+	addFlag("cosigning_quorum", "1 while 2f+1 aggregators cosign this replica's heads in time.", func() bool { return r.confirmer.getStatus().HasQuorum })
 	addFlag("writes_queued", "1 while writes wait for the aggregators or for replication.", func() bool { return r.sequencer.getStatus().AreWritesQueued })
 	addGauge("confirmed_entries", "Size of the largest confirmed checkpoint.", func() uint64 { return r.confirmer.getStatus().ConfirmedSize })
-	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cosigning_lag_seconds", Help: "Time from signing a checkpoint to its confirmation, or since confirmations became overdue."},
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "cosigning_lag_seconds", Help: "Time from the agreement on a head to its confirmation, or since confirmations became overdue."},
 		func() float64 { return r.confirmer.getStatus().Lag.Seconds() })
 	addGauge("term", "Raft term.", func() uint64 { return r.cluster.GetStatus().Term })
-	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.sequencer.getCheckpoint().Size })
+	addGauge("checkpoint_entries", "Size of the latest signed checkpoint.", func() uint64 { return r.confirmer.getCheckpoint().Size })
 	addGauge("first_retained_index", "Index of the first retained entry.", func() uint64 { return r.store.GetStatus().FirstIndex })
 	addGauge("missing_entries", "Old entries that are still being copied after a snapshot.", func() uint64 { return r.store.GetStatus().MissingCount })
 	addGauge("keys", "Keys in the state trie.", func() uint64 { return r.store.GetStatus().KeyCount })
@@ -63,11 +63,11 @@ func newMetrics(r *replica) *metrics {
 		confirmed:   confirmations.WithLabelValues("confirmed"),
 		unconfirmed: confirmations.WithLabelValues("unconfirmed"),
 		holdDuration: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "confirmation_duration_seconds", Help: "Time from signing a tick to releasing its held responses.",
+			Name: "confirmation_duration_seconds", Help: "Time from the agreement on a tick to its checkpoint or refusal.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 9),
 		}),
 		latency: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "submission_duration_seconds", Help: "Time from submitting a group of requests to answering it.",
+			Name: "submission_duration_seconds", Help: "Time from submitting a group of requests to the agreement on its tick.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
 		}),
 	}

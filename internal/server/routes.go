@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/receipt"
@@ -29,6 +30,8 @@ const (
 	longPollTimeout = time.Second
 )
 
+var errNoCheckpoint = protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
+
 func (r *replica) registerRoutes() {
 	public, peers := r.node.PublicServer, r.node.PeerServer
 	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { r.admitRead(call, false) })
@@ -44,7 +47,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Handle(protocol.RouteServerState, 0, serveQuery(r, r.answerServerState))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
-	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.sequencer.getCheckpoint))
+	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.confirmer.getCheckpoint))
 
 	r.sequencer.registerRoutes(peers)
 	r.registerValueRoutes(peers)
@@ -58,8 +61,8 @@ func (r *replica) registerRoutes() {
 // serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
 func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) inbound.Handler {
 	return inbound.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
-		if r.sequencer.getCheckpoint().Size == 0 {
-			return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint yet")
+		if r.getAgreedHeadSize() == 0 {
+			return nil, errNoCheckpoint
 		}
 		response, err := answer(ctx, request)
 		if r.ReportReadError(err); errors.Is(err, directory.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
@@ -93,9 +96,13 @@ func readPage[Response any](ctx context.Context, r *replica, mayBeSlow bool, rea
 	return read()
 }
 
-// waitForCheckpoint polls until the latest checkpoint has at least size entries.
-func (r *replica) waitForCheckpoint(ctx context.Context, size uint64, interval time.Duration) error {
-	for deadline := time.Now().Add(longPollTimeout); r.sequencer.getCheckpoint().Size < size; {
+func (r *replica) getCheckpointSize() uint64 { return r.confirmer.getCheckpoint().Size }
+
+func (r *replica) getAgreedHeadSize() uint64 { return r.sequencer.getStatus().Head.Size }
+
+// waitForSize polls until getSize returns at least size.
+func waitForSize(ctx context.Context, getSize func() uint64, size uint64, interval time.Duration) error {
+	for deadline := time.Now().Add(longPollTimeout); getSize() < size; {
 		if time.Now().After(deadline) || wait.Sleep(ctx, interval) != nil {
 			return protocol.Errorf(protocol.CodeUnavailable, "this replica has no checkpoint of size %d yet", size)
 		}
@@ -109,30 +116,35 @@ func (r *replica) isUplinkReserved() bool {
 	return (status.IsUplinkBusy && status.Admission != sequencing.AdmitAll) || r.cluster.GetStatus().IsBusyDistributor
 }
 
-func (r *replica) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
+func (r *replica) answerEntries(ctx context.Context, request *api.PageRequest) (*api.Page, error) {
 	if request.WithValues && r.isUplinkReserved() {
 		return nil, errDelegated
 	}
-	if r.sequencer.getCheckpoint().Size < request.Start+fullPageEntries {
+	getSize := r.getCheckpointSize
+	if request.AcceptsProposal {
+		getSize = r.getAgreedHeadSize
+	}
+	if getSize() < request.Start+fullPageEntries {
 		_ = wait.Sleep(ctx, pageInterval)
 	}
 	// A replica that is cut off must not let a follower believe that the log has stopped growing.
-	if r.waitForCheckpoint(ctx, request.Start+1, pageInterval) != nil {
+	if waitForSize(ctx, getSize, request.Start+1, pageInterval) != nil {
 		if refusal := r.sequencer.checkServing(); refusal != nil {
 			return nil, refusal
 		}
 	}
 	isArchived := r.bucket != nil && request.Start < r.store.GetStatus().FirstIndex
-	return readPage(ctx, r, isArchived || request.WithValues, func() (*protocol.EntriesResponse, error) {
+	return readPage(ctx, r, isArchived || request.WithValues, func() (*api.Page, error) {
+		checkpoint := r.confirmer.getCheckpoint()
 		if isArchived {
-			return r.bucket.AnswerEntries(ctx, r.store, request, r.sequencer.getCheckpoint())
+			return api.NewPage(r.bucket.AnswerEntries(ctx, r.store, &request.EntriesRequest, checkpoint))
 		}
-		return r.store.AnswerEntries(request, r.sequencer.getCheckpoint())
+		return r.store.AnswerPage(request, checkpoint, r.confirmer.getProposal())
 	})
 }
 
 func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest) (*protocol.ProofResponse, error) {
-	return r.store.AnswerProof(request, r.sequencer.getCheckpoint())
+	return r.store.AnswerProof(request, r.confirmer.getCheckpoint())
 }
 
 func (r *replica) proveUnderHead(_ context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error) {
@@ -156,7 +168,7 @@ func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRe
 		if err != nil {
 			return nil, err
 		}
-		return response, r.waitForCheckpoint(ctx, r.store.Size(), r.config.TickInterval)
+		return response, waitForSize(ctx, r.getCheckpointSize, r.store.Size(), r.config.TickInterval)
 	})
 }
 
@@ -165,5 +177,5 @@ func (r *replica) answerHolder(ctx context.Context, request *protocol.HolderRequ
 	if err != nil {
 		return nil, err
 	}
-	return &holder, r.waitForCheckpoint(ctx, holder.Index+1, r.config.TickInterval)
+	return &holder, waitForSize(ctx, r.getCheckpointSize, holder.Index+1, r.config.TickInterval)
 }

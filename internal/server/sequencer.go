@@ -28,7 +28,7 @@ const (
 type (
 	sequencingCore    = sequencing.Core[requestGroup]
 	pendingSubmission = sequencing.Pending[requestGroup]
-	signedTick        = sequencing.SignedTick[requestGroup]
+	agreedTick        = sequencing.AgreedTick[requestGroup]
 )
 
 // sequencer connects the sequencing core to the clock, the peers and Raft.
@@ -47,7 +47,7 @@ type sequencer struct {
 func newSequencer(r *replica, configuration *protocol.LogConfiguration) *sequencer {
 	s := &sequencer{replica: r, startTime: time.Now(), isStepDue: make(chan struct{}, 1)}
 	s.core = sequencing.New[requestGroup](sequencing.Config{
-		Key: r.key, Identity: r.log, SigningKey: r.signingKey, Configuration: configuration, Log: r.store,
+		Key: r.key, Identity: r.log, Configuration: configuration, Log: r.store,
 		TickInterval: r.config.TickInterval, ElectionTimeout: r.config.ElectionTimeout, MinWriteRate: r.config.MinWriteRate, Seed: rand.Uint64(),
 	}, *r.cluster.GetStatus())
 	s.status.Store(new(s.core.GetStatus()))
@@ -57,12 +57,17 @@ func newSequencer(r *replica, configuration *protocol.LogConfiguration) *sequenc
 // getStatus returns the core's current status, which must not be modified.
 func (s *sequencer) getStatus() *sequencing.Status { return s.status.Load() }
 
-// getCheckpoint returns the latest signed checkpoint, whose size is 0 before the first.
-func (s *sequencer) getCheckpoint() protocol.Checkpoint { return s.getStatus().Checkpoint }
+// getRefusal returns why the replica does not serve, or "".
+func (s *sequencer) getRefusal() string {
+	if refusal := s.getStatus().Refusal; refusal != "" || s.replica.confirmer.getCheckpoint().Size > 0 {
+		return refusal
+	}
+	return "waiting for 2f+1 aggregators to cosign a head of the log"
+}
 
 // checkServing returns why the replica does not serve, or nil.
 func (s *sequencer) checkServing() error {
-	if refusal := s.getStatus().Refusal; refusal != "" {
+	if refusal := s.getRefusal(); refusal != "" {
 		return &protocol.Error{Code: protocol.CodeUnavailable, Message: refusal}
 	}
 	return nil
@@ -98,7 +103,7 @@ func (s *sequencer) update(event func(core *sequencingCore, now time.Duration)) 
 	for _, proposal := range effects.Proposals {
 		r.cluster.Propose(proposal)
 	}
-	for _, tick := range effects.Signed {
+	for _, tick := range effects.Agreed {
 		r.dispatchTick(tick)
 	}
 	for _, failure := range effects.Failures {

@@ -27,7 +27,7 @@ func takeDueRequests[Request any](r *replica, queue *admission.ShareQueue[Reques
 }
 
 // recordLatency takes an answered tick.
-func (r *replica) recordLatency(tick signedTick) {
+func (r *replica) recordLatency(tick agreedTick) {
 	now, kind, latency := time.Since(r.sequencer.startTime), admission.KindReads, time.Duration(math.MaxInt64)
 	for _, pending := range tick.Submissions {
 		if requests := &pending.Requests; len(requests.reads)+len(requests.writes) > 0 && now-pending.SubmitTime < latency {

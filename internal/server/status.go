@@ -36,7 +36,7 @@ type Status struct {
 	Size uint64 `json:"size"`
 	// ConfirmedSize is that of the largest checkpoint for which the replica has a confirmation.
 	ConfirmedSize uint64 `json:"confirmed_size"`
-	// CosigningLagSeconds is the time from signing a checkpoint to its confirmation, or since confirmations became overdue.
+	// CosigningLagSeconds is the time from the agreement on a head to its confirmation, or since confirmations became overdue.
 	CosigningLagSeconds float64 `json:"cosigning_lag_seconds"`
 	// Recovering is true until the replica may vote and sign.
 	Recovering bool `json:"recovering"`
@@ -61,9 +61,9 @@ type Status struct {
 func (r *replica) getStatus() Status {
 	state, sequencer := r.cluster.GetStatus(), r.sequencer.getStatus()
 	status := Status{
-		PublicKey: r.key, Log: r.log.ID, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: sequencer.Checkpoint.Size,
+		PublicKey: r.key, Log: r.log.ID, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: r.getCheckpointSize(),
 		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
-		MissingEntries: r.store.GetStatus().MissingCount, Reason: sequencer.Refusal, ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
+		MissingEntries: r.store.GetStatus().MissingCount, Reason: r.sequencer.getRefusal(), ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
 		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "", LostValueCount: r.countLostValues(),
@@ -83,7 +83,7 @@ func (r *replica) serveStatus(writer http.ResponseWriter, _ *http.Request) {
 
 // publishReadiness returns why the replica does not serve, and logs that unless it is previous.
 func (r *replica) publishReadiness(previous string) (reason string) {
-	if reason = r.sequencer.getStatus().Refusal; reason == "" && previous != "" {
+	if reason = r.sequencer.getRefusal(); reason == "" && previous != "" {
 		r.node.Logger.Info("serving")
 	} else if reason != previous {
 		r.node.Logger.Info("not serving", "reason", reason)

@@ -64,7 +64,7 @@ func (c *testCluster) restoreDiskWithoutValue(t *testing.T, restored *testReplic
 		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
 		return !isInRaftLog(t, origin, makeLargeValue(key)) && !isInRaftLog(t, c.replicas[1], makeLargeValue(key))
 	})
-	c.largestView.Store(new(origin.running.sequencer.getCheckpoint()))
+	c.largestView.Store(new(origin.running.confirmer.getCheckpoint()))
 	c.stop(restored)
 	restore()
 	return key

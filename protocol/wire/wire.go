@@ -110,6 +110,9 @@ func runCodec(initial Codec, message Message) (data []byte, err error) {
 // Decoding reports whether the pass reads rather than writes.
 func (c *Codec) Decoding() bool { return c.decoding }
 
+// HasInput reports whether a decoding pass has bytes left.
+func (c *Codec) HasInput() bool { return c.decoding && len(c.data) > 0 }
+
 // Failf ends a decoding pass with an error. It has no effect while encoding.
 func (c *Codec) Failf(format string, arguments ...any) {
 	if c.decoding && c.err == nil {
@@ -291,7 +294,7 @@ func Union(c *Codec, variants ...Variant) {
 
 // Trailing codes an optional message at the end of the input. A nil one takes no bytes.
 func Trailing[T any, P Pointer[T]](c *Codec, value **T) {
-	if c.decoding && len(c.data) > 0 {
+	if c.HasInput() {
 		*value = new(T)
 	}
 	if *value != nil {

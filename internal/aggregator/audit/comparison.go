@@ -6,7 +6,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// ErrLookupPending is the result of Log.ObserveWrite while the log's owner locates the write in the background. The core asks again.
+// ErrLookupPending is the result of Log.ObserveWrite while the log's owner locates the write in the background,
+// and of Log.ObserveState until a checkpoint covers that state. The core asks again.
 var ErrLookupPending = errors.New("the lookup of an old write is pending")
 
 // divergence ranks how a receipt differs from the log.
@@ -88,7 +89,7 @@ func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
 		return compared
 	}
 	current, err := c.config.Log.ObserveState(served.Key)
-	if !c.checkLogError(err) {
+	if compared.isLookupPending = errors.Is(err, ErrLookupPending); compared.isLookupPending || !c.checkLogError(err) {
 		return compared
 	}
 	// A server can sign a record of version 0, which no log has.

@@ -20,7 +20,9 @@ import (
 type LogStatus struct {
 	// Size counts the entries, which are all valid and durable.
 	Size uint64
-	// Checkpoint extends all Size entries and may be larger. It is zero for an empty log.
+	// Proposal extends all Size entries and may be larger. It is zero for an empty log.
+	Proposal protocol.Proposal
+	// Checkpoint is the latest durable one: zero, a prefix of the log, or the head of Proposal.
 	Checkpoint protocol.Checkpoint
 	// ValuesSize is the largest size up to which the current values of every unsaved prefix are durable.
 	ValuesSize uint64
@@ -54,7 +56,7 @@ type Log interface {
 	Prove(size uint64, positions ...uint64) (protocol.RangeProof, error)
 	// ObserveWrite returns the entry that wrote version of key, under LogStatus.Checkpoint, or ErrLookupPending.
 	ObserveWrite(key string, version uint64) (*protocol.Observation, error)
-	// ObserveState returns the latest record of key, under LogStatus.Checkpoint.
+	// ObserveState returns a recent record of key, under LogStatus.Checkpoint, or ErrLookupPending.
 	ObserveState(key string) (*protocol.Observation, error)
 }
 

@@ -52,7 +52,7 @@ func (c *Core) findMembership() (*Membership, error) {
 	return membership, nil
 }
 
-// Cosign returns the cosignature on the latest checkpoint that is replayed in
+// Cosign returns the cosignature on the latest proposal that is replayed in
 // full, or nil if there is none. During a suspension it returns only the cause.
 func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	c.refreshLog()
@@ -62,8 +62,8 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	if suspension := c.findSuspension(); suspension != "" {
 		return nil, suspension
 	}
-	if state, checkpoint := &c.cosigner, c.log.Checkpoint; checkpoint.Size == c.log.Size && checkpoint.Size > 0 && (state.latest == nil || state.checkpoint != checkpoint) {
-		state.latest, state.checkpoint = new(state.membership.Cosign(checkpoint.TreeHead, state.membership.Member, c.config.Key)), checkpoint
+	if state, head := &c.cosigner, c.log.Proposal.Head; head.Size == c.log.Size && head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
+		state.latest, state.checkpoint = new(state.membership.Cosign(head, state.membership.Member, c.config.Key)), c.log.Checkpoint
 	}
 	return c.cosigner.latest, ""
 }

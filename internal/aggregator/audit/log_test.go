@@ -34,6 +34,7 @@ func (l *memoryLog) replayFrom(server *protocoltest.Log) {
 
 func (l *memoryLog) GetStatus() audit.LogStatus {
 	status := l.status
+	status.Proposal = cmp.Or(status.Proposal, status.Checkpoint.AsProposal())
 	status.FirstHashSize, status.ValuesSize = l.baseSize, cmp.Or(l.valuesSize, status.Size)
 	return status
 }

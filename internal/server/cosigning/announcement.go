@@ -15,7 +15,7 @@ const (
 	announcementInterval = 100 * time.Millisecond
 	// announcementLifetime is how long an announcement decides whether a follower streams.
 	announcementLifetime = 500 * time.Millisecond
-	// A follower lags if it lacks what the recipient had signed sizeSampleCount timer intervals ago.
+	// A follower lags if it lacks what the recipient had agreed sizeSampleCount timer intervals ago.
 	sizeSampleCount = 8
 )
 
@@ -24,7 +24,9 @@ type announcement struct {
 	sender protocol.PublicKey
 	// isPartitioned says that fewer than 2f+1 aggregators answer the sender.
 	isPartitioned                        bool
-	signedSize, replayedSize, valuesSize uint64
+	agreedSize, replayedSize, valuesSize uint64
+	// hasEvidence says that the sender knows of valid evidence against the log.
+	hasEvidence bool
 	// quorum is the latest, or empty.
 	quorum quorum
 }
@@ -33,7 +35,8 @@ type announcement struct {
 func (a *announcement) Code(c *wire.Codec) {
 	a.sender.Code(c)
 	c.Bool(&a.isPartitioned)
-	c.Uint(&a.signedSize)
+	c.Bool(&a.hasEvidence)
+	c.Uint(&a.agreedSize)
 	c.Uint(&a.replayedSize)
 	c.Uint(&a.valuesSize)
 	wire.List(c, (*[]protocol.Cosignature)(&a.quorum), protocol.MaxGroupSize)
@@ -46,7 +49,7 @@ type failover struct {
 	partitionExpiry, standbyExpiry time.Duration
 	// reachableExpiry ends the latest announcement of a replica that reaches 2f+1 aggregators.
 	reachableExpiry time.Duration
-	// sizeSamples has this replica's signed size at the latest timer intervals, oldest first.
+	// sizeSamples has this replica's agreed size at the latest timer intervals, oldest first.
 	sizeSamples [sizeSampleCount]uint64
 }
 
@@ -66,7 +69,7 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 		f.partitionExpiry = now + announcementLifetime
 	case received.sender == c.leader:
 		f.partitionExpiry = 0
-	case !received.isPartitioned && received.signedSize >= f.sizeSamples[0] && bytes.Compare(received.sender[:], c.config.Key[:]) < 0:
+	case !received.isPartitioned && received.agreedSize >= f.sizeSamples[0] && bytes.Compare(received.sender[:], c.config.Key[:]) < 0:
 		f.standbyExpiry = now + announcementLifetime
 	}
 	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned()) {
@@ -74,6 +77,7 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 		c.failover.reachableExpiry = now + announcementLifetime
 		c.status.ReplayedSize, c.status.ValuesSize = min(received.replayedSize, logSize), min(received.valuesSize, logSize)
 	}
+	c.early.hasEvidence = c.early.hasEvidence || received.hasEvidence
 	if len(received.quorum) > 0 {
 		c.addQuorum(received.quorum)
 	}
@@ -82,8 +86,8 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 
 func (c *Core[Held]) sendAnnouncement() {
 	next := announcement{
-		sender: c.config.Key, isPartitioned: c.isPartitioned(),
-		signedSize: c.checkpoint.Size, replayedSize: c.status.ReplayedSize, valuesSize: c.status.ValuesSize,
+		sender: c.config.Key, isPartitioned: c.isPartitioned(), hasEvidence: c.early.hasEvidence,
+		agreedSize: c.head.Size, replayedSize: c.status.ReplayedSize, valuesSize: c.status.ValuesSize,
 	}
 	if len(c.quorums) > 0 {
 		next.quorum = c.quorums[len(c.quorums)-1]
@@ -130,7 +134,7 @@ func (c *Core[Held]) continueStreams() {
 	}
 	// If the aggregators themselves have failed, the remaining ones would get every entry from every replica.
 	isProbe := !c.isLeader() && c.isPartitioned()
-	if c.checkpoint.Size > 0 {
+	if c.head.Size > 0 {
 		for _, member := range c.streams {
 			c.continueStream(member, isProbe)
 			c.queryProgress(member)

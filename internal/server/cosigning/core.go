@@ -1,11 +1,11 @@
-// Package cosigning is the deterministic core that obtains confirmations for a replica's responses.
+// Package cosigning is the deterministic core that obtains confirmations and signs a replica's checkpoints.
 //
-// The leader streams its signed log to the aggregators of group 0, verifies their cosignatures, and announces
+// The leader streams its log under proposals to the aggregators of group 0, verifies their cosignatures, and announces
 // each new quorum to the other replicas. A follower does so while the leader cannot reach the aggregators.
-// Every replica holds its responses until a quorum covers their checkpoint.
+// Every replica holds its responses until a quorum covers their head, and only then signs it.
 //
 // The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
-// monotonic scale, then [Core.TakeEffects]. Clients verify every confirmation, so only latency depends on it.
+// monotonic scale, then [Core.TakeEffects].
 package cosigning
 
 import (
@@ -35,15 +35,18 @@ type Log interface {
 // Config is the fixed input of a Core.
 type Config struct {
 	// Key is the replica's node key.
-	Key      protocol.PublicKey
-	LedgerID protocol.Hash
-	Identity *protocol.Log
-	Log      Log
+	Key        protocol.PublicKey
+	LedgerID   protocol.Hash
+	Identity   *protocol.Log
+	SigningKey *protocol.PrivateKey
+	Log        Log
 }
 
-// Release ends a Hold.
+// Release ends a hold.
 type Release[Held any] struct {
 	Held Held
+	// Checkpoint is that of the head of HoldForCheckpoint, or zero if the calls must be refused.
+	Checkpoint protocol.Checkpoint
 	// Cosignatures are those of a quorum, on heads of the log that extend the view, or nil. They are immutable.
 	Cosignatures []protocol.Cosignature
 }
@@ -59,10 +62,12 @@ type Effects[Held any] struct {
 
 // Status is a snapshot of a Core.
 type Status struct {
+	// Checkpoint is the largest that the replica has signed or adopted, or zero.
+	Checkpoint protocol.Checkpoint
 	// HasQuorum is false from a confirmation's timeout until the cosignatures have caught up.
 	HasQuorum     bool
 	ConfirmedSize uint64
-	// Lag is the time that the last checkpoint took to be confirmed, or without a quorum, the age of the first that was overdue.
+	// Lag is the time that the last head took to be confirmed, or without a quorum, the age of the first that was overdue.
 	Lag time.Duration
 	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported to the replica that streams.
 	ReplayedSize, ValuesSize uint64
@@ -76,6 +81,8 @@ type quorum []protocol.Cosignature
 type hold[Held any] struct {
 	unconfirmedView
 	held Held
+	// unsignedHead is zero if the hold waits only for cosignatures.
+	unsignedHead protocol.TreeHead
 }
 
 type unconfirmedView struct {
@@ -91,13 +98,15 @@ type Core[Held any] struct {
 	leader protocol.PublicKey
 	status Status
 
-	// checkpoint is the largest that this replica has signed, and previousSize the size of the one before.
-	checkpoint   protocol.Checkpoint
+	// head is the largest that the voters have agreed on, and previousSize the size of the one before.
+	head         protocol.TreeHead
 	previousSize uint64
-	// unconfirmed has this replica's checkpoints within holdTimeout, and overdueSize is that of the last one that expired.
+	proposal     protocol.Proposal
+	early        earlySigning
+	// unconfirmed has this replica's heads within holdTimeout, and overdueSize is that of the last one that expired.
 	unconfirmed []unconfirmedView
 	overdueSize uint64
-	// lagStart is the signing time of the last checkpoint that left unconfirmed while there was a quorum.
+	// lagStart is the arrival time of the last head that left unconfirmed while there was a quorum.
 	lagStart time.Duration
 	holds    []hold[Held]
 	// quorums is ascending by size, and of one configuration.
@@ -135,24 +144,48 @@ func (c *Core[Held]) SetLeader(now time.Duration, leader protocol.PublicKey) {
 	c.advance()
 }
 
-// AddCheckpoint takes each checkpoint that this replica signs.
-func (c *Core[Held]) AddCheckpoint(now time.Duration, checkpoint protocol.Checkpoint) {
-	if c.now = now; checkpoint.Size > c.checkpoint.Size {
-		c.checkpoint, c.previousSize = checkpoint, c.checkpoint.Size
-		c.unconfirmed = append(c.unconfirmed, unconfirmedView{checkpoint.Size, now + holdTimeout})
+// AddHead takes each head that the voters have agreed on and that this replica may propose.
+func (c *Core[Held]) AddHead(now time.Duration, head protocol.TreeHead) {
+	if c.now = now; head.Size > c.head.Size {
+		c.head, c.previousSize = head, c.head.Size
+		c.unconfirmed = append(c.unconfirmed, unconfirmedView{head.Size, now + holdTimeout})
 		c.advance()
 	}
+}
+
+// HoldForCheckpoint makes held wait, for at most timeout, until head may be signed. AddHead has taken head.
+func (c *Core[Held]) HoldForCheckpoint(now time.Duration, head protocol.TreeHead, timeout time.Duration, held Held) {
+	c.now = now
+	c.addHold(hold[Held]{unconfirmedView{head.Size, now + timeout}, held, head})
 }
 
 // Hold makes held wait for the confirmation of the log's prefix of size. It
 // is released within protocol.MaxConfirmationHold, and at once while there is no quorum.
 func (c *Core[Held]) Hold(now time.Duration, size uint64, held Held) {
 	c.now = now
-	if found := c.findQuorum(size); found != nil || !c.status.HasQuorum || len(c.holds) >= maxHolds {
-		c.effects.Releases = append(c.effects.Releases, Release[Held]{held, found})
-	} else {
-		c.holds = append(c.holds, hold[Held]{unconfirmedView{size, now + holdTimeout}, held})
+	c.addHold(hold[Held]{unconfirmedView: unconfirmedView{size, now + holdTimeout}, held: held})
+}
+
+func (c *Core[Held]) addHold(next hold[Held]) {
+	if len(c.holds) >= maxHolds {
+		next.expiry = c.now
 	}
+	if !c.releaseIfDue(next) {
+		c.holds = append(c.holds, next)
+	}
+}
+
+func (c *Core[Held]) releaseIfDue(next hold[Held]) (isReleased bool) {
+	release := Release[Held]{Held: next.held, Cosignatures: c.findQuorum(next.size)}
+	isDue := release.Cosignatures != nil || !c.status.HasQuorum
+	if next.unsignedHead.Size > 0 {
+		release.Checkpoint = c.signCheckpoint(next.unsignedHead)
+		isDue = release.Checkpoint.Size > 0
+	}
+	if isReleased = isDue || c.now >= next.expiry; isReleased {
+		c.effects.Releases = append(c.effects.Releases, release)
+	}
+	return isReleased
 }
 
 // GetCosignatures returns what a Hold for size would be released with at once, or nil.
@@ -161,7 +194,7 @@ func (c *Core[Held]) GetCosignatures(size uint64) []protocol.Cosignature { retur
 // Tick drives all timeouts.
 func (c *Core[Held]) Tick(now time.Duration) {
 	c.now = now
-	c.failover.addSizeSample(c.checkpoint.Size)
+	c.failover.addSizeSample(c.head.Size)
 	if c.advance(); c.isStreaming && now >= c.announcementTime+announcementInterval {
 		c.sendAnnouncement()
 	}
@@ -195,7 +228,7 @@ func (c *Core[Held]) findQuorum(size uint64) quorum {
 	if index == len(c.quorums) {
 		return nil
 	}
-	if found := c.quorums[index]; found[len(found)-1].Head.Size <= c.config.Log.Size() {
+	if found := c.quorums[index]; found[len(found)-1].Head.Size <= c.config.Log.Size() && c.containsHead(found[0].Head) {
 		return found
 	}
 	return nil
@@ -213,13 +246,7 @@ func (c *Core[Held]) advance() {
 	if c.status.HasQuorum = c.overdueSize <= c.status.ConfirmedSize; !c.status.HasQuorum {
 		c.status.Lag = c.now - c.lagStart
 	}
-	c.holds = slices.DeleteFunc(c.holds, func(next hold[Held]) bool {
-		found := c.findQuorum(next.size)
-		if found == nil && c.status.HasQuorum && c.now < next.expiry {
-			return false
-		}
-		c.effects.Releases = append(c.effects.Releases, Release[Held]{next.held, found})
-		return true
-	})
+	c.holds = slices.DeleteFunc(c.holds, c.releaseIfDue)
+	c.advanceCheckpoint()
 	c.continueStreams()
 }

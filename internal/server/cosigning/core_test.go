@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -35,7 +36,7 @@ type testSystem struct {
 	now              time.Duration
 	answers          map[time.Duration][]func()
 	// faults change a member's answer, and return its delay. An answer with ReplayedSize 0 is a failed call.
-	faults map[int]func(*protocol.CosignResponse) time.Duration
+	faults map[int]func(*api.CosignResponse) time.Duration
 	// partitions has the delay after which every push of a replica fails, or 0.
 	partitions [replicaCount]time.Duration
 	isLagging  [replicaCount]bool
@@ -57,10 +58,10 @@ type outcome struct {
 func newTestSystem(t *testing.T) *testSystem {
 	s := &testSystem{
 		T: t, log: testLog{protocoltest.NewLog(), map[uint64]protocol.TreeHead{}},
-		answers: map[time.Duration][]func(){}, faults: map[int]func(*protocol.CosignResponse) time.Duration{},
+		answers: map[time.Duration][]func(){}, faults: map[int]func(*api.CosignResponse) time.Duration{},
 	}
 	for index := range s.replicas {
-		s.replicas[index] = New[heldResponse](Config{Key: protocol.PublicKey{byte(index + 1)}, Identity: s.log.Log.Log, Log: s.log})
+		s.replicas[index] = New[heldResponse](Config{Key: protocol.PublicKey{byte(index + 1)}, Identity: s.log.Log.Log, SigningKey: protocoltest.NewKey("server"), Log: s.log})
 		s.replicas[index].SetLeader(0, protocol.PublicKey{1})
 	}
 	s.leader, s.follower = s.replicas[0], s.replicas[replicaCount-1]
@@ -90,7 +91,7 @@ func (s *testSystem) runFor(duration time.Duration) (result outcome) {
 		s.log.heads[checkpoint.Size] = checkpoint.TreeHead
 		for index, core := range s.replicas {
 			if !s.isLagging[index] {
-				core.AddCheckpoint(s.now, checkpoint)
+				core.AddHead(s.now, checkpoint.TreeHead)
 			}
 			if s.now%TimerInterval == 0 {
 				core.Tick(s.now)
@@ -107,7 +108,7 @@ func (s *testSystem) runFor(duration time.Duration) (result outcome) {
 func (s *testSystem) performEffects(result *outcome, sender int) {
 	effects := s.replicas[sender].TakeEffects()
 	for _, push := range effects.Pushes {
-		result.pushedEntryCounts[sender] += push.Checkpoint.Size - push.Start
+		result.pushedEntryCounts[sender] += push.Proposal.Head.Size - push.Start
 		s.scheduleAnswer(sender, push)
 	}
 	for index, core := range s.replicas {
@@ -125,15 +126,15 @@ func (s *testSystem) cosign(head protocol.TreeHead, member int) *protocol.Cosign
 }
 
 func (s *testSystem) scheduleAnswer(sender int, push Push) {
-	member, head, delay := slices.Index(s.cosigners.Group, push.To), push.Checkpoint.TreeHead, roundTrip
-	answer := &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: s.cosign(head, member)}
+	member, head, delay := slices.Index(s.cosigners.Group, push.To), push.Proposal.Head, roundTrip
+	answer := &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: s.cosign(head, member)}
 	if fault := s.faults[member]; fault != nil {
 		if delay = fault(answer); answer.ReplayedSize == 0 {
 			answer = nil
 		}
 	}
 	if s.congestedSize > 0 {
-		if answer = (&protocol.CosignResponse{ReplayedSize: s.congestedSize}); !push.IsProgressQuery {
+		if answer = (&api.CosignResponse{ReplayedSize: s.congestedSize}); !push.IsProgressQuery {
 			answer, delay = nil, PushTimeout
 		}
 	}
@@ -158,27 +159,27 @@ func (s *testSystem) recordRelease(result *outcome, release Release[heldResponse
 	result.confirmedCount, result.maxBytes = result.confirmedCount+1, max(result.maxBytes, len(wire.Encode(&detached.Confirmation)))
 }
 
-func refuseCall(answer *protocol.CosignResponse) time.Duration {
+func refuseCall(answer *api.CosignResponse) time.Duration {
 	answer.ReplayedSize = 0
 	return tickInterval
 }
 
 func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 	var s *testSystem
-	for name, fault := range map[string]func(*protocol.CosignResponse) time.Duration{
+	for name, fault := range map[string]func(*api.CosignResponse) time.Duration{
 		"dead":   refuseCall,
-		"paused": func(answer *protocol.CosignResponse) time.Duration { answer.ReplayedSize = 0; return PushTimeout },
-		"slow":   func(*protocol.CosignResponse) time.Duration { return 10 * roundTrip },
-		"invalid signature": func(answer *protocol.CosignResponse) time.Duration {
+		"paused": func(answer *api.CosignResponse) time.Duration { answer.ReplayedSize = 0; return PushTimeout },
+		"slow":   func(*api.CosignResponse) time.Duration { return 10 * roundTrip },
+		"invalid signature": func(answer *api.CosignResponse) time.Duration {
 			answer.Cosignature.Signature[0] ^= 1
 			return tickInterval
 		},
-		"other branch": func(answer *protocol.CosignResponse) time.Duration {
+		"other branch": func(answer *api.CosignResponse) time.Duration {
 			answer.Cosignature = s.cosign(protocol.TreeHead{Size: answer.ReplayedSize}, 0)
 			return tickInterval
 		},
-		"other member's cosignature and false sizes": func(answer *protocol.CosignResponse) time.Duration {
-			*answer = protocol.CosignResponse{ReplayedSize: 1 << 40, ValuesSize: 1 << 40, Cosignature: s.cosign(answer.Cosignature.Head, 1)}
+		"other member's cosignature and false sizes": func(answer *api.CosignResponse) time.Duration {
+			*answer = api.CosignResponse{ReplayedSize: 1 << 40, ValuesSize: 1 << 40, Cosignature: s.cosign(answer.Cosignature.Head, 1)}
 			return tickInterval
 		},
 	} {
@@ -196,19 +197,19 @@ func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 // The late cosignatures of member 0 are on confirmed sizes, so they are stored unverified. Member 1 then lags behind them.
 func TestLyingMemberNeitherJoinsAQuorumNorOutpacesTwoHonestOnes(t *testing.T) {
 	s := newTestSystem(t)
-	s.faults[0] = func(answer *protocol.CosignResponse) time.Duration {
+	s.faults[0] = func(answer *api.CosignResponse) time.Duration {
 		answer.ReplayedSize, answer.ValuesSize, answer.Cosignature.Signature = 1<<40, 1<<40, protocol.Signature{}
 		return 2 * roundTrip
 	}
 	s.runFor(200 * time.Millisecond)
-	s.faults[1] = func(*protocol.CosignResponse) time.Duration { return 5 * roundTrip }
+	s.faults[1] = func(*api.CosignResponse) time.Duration { return 5 * roundTrip }
 	if result := s.runFor(500 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 {
 		t.Errorf("outcome is %+v; expected only valid confirmations", result)
 	}
 	stalledSize := s.log.Size()
 	for _, member := range []int{1, 2} {
-		s.faults[member] = func(answer *protocol.CosignResponse) time.Duration {
-			*answer = protocol.CosignResponse{ReplayedSize: stalledSize, ValuesSize: stalledSize}
+		s.faults[member] = func(answer *api.CosignResponse) time.Duration {
+			*answer = api.CosignResponse{ReplayedSize: stalledSize, ValuesSize: stalledSize}
 			return roundTrip
 		}
 	}
@@ -262,8 +263,8 @@ func TestOverloadedAggregatorsAreNoOutage(t *testing.T) {
 	s.leader.config.Log = longerLog{s.log}
 	replayedSize := s.leader.GetStatus().ReplayedSize
 	for member := range s.cosigners.Group {
-		s.faults[member] = func(answer *protocol.CosignResponse) time.Duration {
-			*answer = protocol.CosignResponse{ReplayedSize: replayedSize + uint64(s.now/time.Second)}
+		s.faults[member] = func(answer *api.CosignResponse) time.Duration {
+			*answer = api.CosignResponse{ReplayedSize: replayedSize + uint64(s.now/time.Second)}
 			return PushTimeout - tickInterval
 		}
 	}

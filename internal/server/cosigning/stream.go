@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,21 +21,26 @@ const (
 	maxInflightPushes = 16
 	// An aggregator that lacks more than maxResentEntries fetches them itself.
 	maxResentEntries = 2048
-	// retryInterval follows a failed push, and separates two pushes of one checkpoint.
+	// retryInterval follows a failed push, and separates two pushes of one head.
 	retryInterval = 100 * time.Millisecond
 	// valueProbeDelay replaces retryInterval once for a member that has replayed a push and has yet to store its values.
 	valueProbeDelay = 10 * time.Millisecond
+	// checkpointDelay replaces retryInterval after a push of entries. A further one within it carries the checkpoint without a sync of its own.
+	checkpointDelay = 25 * time.Millisecond
 	// progressQueryInterval separates the progress queries to a member whose stream does not answer.
 	progressQueryInterval = time.Second
 	// maxRecentCosignatures of each member let a quorum use equal heads.
 	maxRecentCosignatures = 64
 )
 
-// Push is a call of protocol.RouteCosign with the entries from Start to Checkpoint, which may be none.
+// Push is a call of api.RouteCosign with the entries from Start to Proposal, which may be none.
 type Push struct {
-	To         protocol.Endpoint
-	Start      uint64
-	Checkpoint protocol.Checkpoint
+	To       protocol.Endpoint
+	Start    uint64
+	Proposal protocol.Proposal
+	// Checkpoint is the latest, or zero.
+	Checkpoint   protocol.Checkpoint
+	WithEvidence bool
 	// IsProgressQuery marks a call that has no entries, waits for no cosignature, and needs another connection than the other pushes.
 	IsProgressQuery bool
 }
@@ -53,7 +59,8 @@ type stream struct {
 	// congestionExpiry is laggingTimeout after the last answer to a progress query.
 	congestionExpiry, progressQueryTime time.Duration
 
-	replayedSize, valuesSize uint64
+	replayedSize, valuesSize, checkpointSize uint64
+	hasSentEvidence                          bool
 	// cosignatures are verified, on the log, of one configuration and ascending by size.
 	cosignatures []protocol.Cosignature
 }
@@ -89,12 +96,12 @@ func (s *stream) getCosignedSize(sequence uint64) uint64 {
 
 // continueStream sends the next push to member if it is due. A probe has no entries, and a member that has failed gets only probes.
 func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
-	size := c.checkpoint.Size
+	size := c.head.Size
 	if isProbe || member.hasFailed || member.sentSize >= size {
 		hasCosigned := slices.ContainsFunc(c.groups, func(group *protocol.Cosigners) bool {
 			return member.getCosignedSize(group.ConfigurationSequence) >= size
 		})
-		if member.inflightCount > 0 || c.now < member.retryTime || (hasCosigned && member.valuesSize >= size) {
+		if member.inflightCount > 0 || c.now < member.retryTime || (hasCosigned && member.valuesSize >= size && member.checkpointSize >= c.status.Checkpoint.Size) {
 			return
 		}
 	} else if member.inflightCount >= maxInflightPushes {
@@ -115,7 +122,7 @@ func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
 	}
 	member.sentSize, member.retryTime = size, c.now+retryInterval
 	member.inflightCount++
-	c.effects.Pushes = append(c.effects.Pushes, Push{To: member.endpoint, Start: start, Checkpoint: c.checkpoint})
+	c.effects.Pushes = append(c.effects.Pushes, Push{To: member.endpoint, Start: start, Proposal: c.GetProposal(), Checkpoint: c.status.Checkpoint, WithEvidence: !c.early.hasEvidence})
 }
 
 // queryProgress tells a stream that waits for a slow link from an outage, in which the leader would take more writes than that link carries.
@@ -127,7 +134,7 @@ func (c *Core[Held]) queryProgress(member *stream) {
 }
 
 // AddAnswer takes the answer to push, or nil if the call failed.
-func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.CosignResponse) {
+func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *api.CosignResponse) {
 	member := findStream(c.streams, push.To)
 	if c.now = now; member == nil {
 		return
@@ -146,28 +153,34 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *protocol.Co
 	member.answerDeadline = now + answerTimeout
 	// Answers may be reordered, but only a restart lowers the sizes, and then the last answer has them.
 	if member.inflightCount == 0 {
-		member.replayedSize, member.valuesSize = 0, 0
+		member.replayedSize, member.valuesSize, member.checkpointSize = 0, 0, 0
 	}
 	c.addProgress(member, answer)
 	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < c.config.Log.Size() {
 		member.laggingExpiry = now + laggingTimeout
 	}
-	if member.valuesSize < member.replayedSize && push.Start < push.Checkpoint.Size {
+	if member.valuesSize < member.replayedSize && push.Start < push.Proposal.Head.Size {
 		member.retryTime = min(member.retryTime, now+valueProbeDelay)
 	}
+	if push.Start < push.Proposal.Head.Size {
+		member.retryTime = min(member.retryTime, now+checkpointDelay)
+	}
+	member.checkpointSize = max(member.checkpointSize, answer.Checkpoint.Size)
+	c.adoptCheckpoint(answer.Checkpoint)
+	c.addEvidence(member, answer.Evidence)
 	if answer.Cosignature != nil {
 		c.addCosignature(member, answer.Cosignature)
 	}
 	c.advance()
 }
 
-func (c *Core[Held]) addProgress(member *stream, answer *protocol.CosignResponse) {
+func (c *Core[Held]) addProgress(member *stream, answer *api.CosignResponse) {
 	logSize := c.config.Log.Size()
 	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
-	if hadValues := c.status.ValuesSize >= c.checkpoint.Size; c.hasQuorumOf(c.isReplaying) {
+	if hadValues := c.status.ValuesSize >= c.head.Size; c.hasQuorumOf(c.isReplaying) {
 		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
 		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
-		if !hadValues && c.status.ValuesSize >= c.checkpoint.Size {
+		if !hadValues && c.status.ValuesSize >= c.head.Size {
 			c.sendAnnouncement() // The other replicas hold the responses to writes until then.
 		}
 	}
@@ -193,8 +206,7 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 	group := c.groups[index]
 	// A cosignature on a confirmed size, usually that of the slowest member, can be in no further quorum.
 	if len(c.quorums) == 0 || c.quorums[0][0].ConfigurationSequence != sequence || cosignature.Head.Size > c.status.ConfirmedSize {
-		head, err := c.config.Log.HeadAt(cosignature.Head.Size)
-		if err != nil || head != cosignature.Head || group.VerifyCosignature(cosignature) != nil || group.Group[cosignature.Member] != member.endpoint {
+		if !c.containsHead(cosignature.Head) || group.VerifyCosignature(cosignature) != nil || group.Group[cosignature.Member] != member.endpoint {
 			return
 		}
 	}

@@ -10,8 +10,8 @@ import (
 const (
 	// TimerInterval is the interval between two calls of Core.Tick.
 	TimerInterval = 25 * time.Millisecond
-	// staleCheckpointTimeout is how long a checkpoint may trail the log before the replica asks for a tick.
-	staleCheckpointTimeout = 250 * time.Millisecond
+	// staleHeadTimeout is how long Status.Head may trail the log before the replica asks for a tick.
+	staleHeadTimeout = 250 * time.Millisecond
 	// RefusalNoLeader is the Status.Refusal after two election timeouts without a leader.
 	RefusalNoLeader = "the cluster has no leader that this replica can reach"
 	// RefusalNoRootQuorum is the Status.Refusal while too few voters report their roots to this replica.
@@ -22,9 +22,9 @@ const (
 
 // availability holds the times until which each condition for serving counts as met.
 type availability struct {
-	leaderExpiry, checkpointExpiry, currentLogExpiry time.Duration
-	// signedSize is that of the checkpoint that last extended checkpointExpiry.
-	signedSize uint64
+	leaderExpiry, headExpiry, currentLogExpiry time.Duration
+	// headSize is that of the head that last extended headExpiry.
+	headSize uint64
 	// tickCount counts the calls of Core.Tick, and reportTicks has its value at each peer's latest root report.
 	tickCount   uint64
 	reportTicks map[protocol.PublicKey]uint64
@@ -42,14 +42,14 @@ func (c *Core[Requests]) hearsRootQuorum() bool {
 }
 
 // updateAvailability decides whether requests are admitted. It also asks for
-// a tick when the replica lacks a current checkpoint, as after a start or a snapshot.
+// a tick when the replica lacks a current head, as after a start or a snapshot.
 func (c *Core[Requests]) updateAvailability() {
-	a, logSize, signedSize := &c.availability, c.config.Log.Size(), c.status.Checkpoint.Size
+	a, logSize, headSize := &c.availability, c.config.Log.Size(), c.status.Head.Size
 	if a.tickCount++; c.cluster.Leader != (protocol.PublicKey{}) {
 		a.leaderExpiry = c.now + 2*c.config.ElectionTimeout
 	}
-	if signedSize > 0 && (signedSize == logSize || signedSize > a.signedSize) {
-		a.checkpointExpiry, a.signedSize = c.now+staleCheckpointTimeout, signedSize
+	if headSize > 0 && (headSize == logSize || headSize > a.headSize) {
+		a.headExpiry, a.headSize = c.now+staleHeadTimeout, headSize
 	}
 	if c.status.Refusal == "" && logSize >= c.continuity.requiredSize {
 		a.currentLogExpiry = c.now + RequestTimeout/2
@@ -65,13 +65,13 @@ func (c *Core[Requests]) updateAvailability() {
 		reason = RefusalNoLeader
 	case c.config.Log.NeedsInitialState():
 		reason = "the initial records of this successor log have not been loaded"
-	case c.now >= a.checkpointExpiry:
-		a.checkpointExpiry = c.now + staleCheckpointTimeout
+	case c.now >= a.headExpiry:
+		a.headExpiry = c.now + staleHeadTimeout
 		var none Requests
 		c.Submit(c.now, none, new(Submission))
 	}
 	// Requests would time out in a dispute, and add to the batches that a third replica must sequence again.
-	if reason == "" && (signedSize == 0 || (c.status.IsDisputed && c.now > c.agreement.disputeTime+RequestTimeout)) {
+	if reason == "" && (headSize == 0 || (c.status.IsDisputed && c.now > c.agreement.disputeTime+RequestTimeout)) {
 		reason = "waiting for a second replica to agree on a root"
 	} else if reason == "" && !c.hearsRootQuorum() {
 		reason = RefusalNoRootQuorum

@@ -44,14 +44,14 @@ type continuity struct {
 }
 
 // SetLedger takes the audit of this log at the ledger's tip. It reports whether this replica
-// posts the commitments, which the owner then gets from a Committer for Status.Checkpoint.
+// posts the commitments, which the owner then gets from a Committer for its latest checkpoint.
 func (c *Core[Requests]) SetLedger(tip *contract.LogState) (postsCommitments bool) {
 	// A convicted log has nothing left to protect, and its owner needs the data.
 	if c.continuity.tip = tip; c.isConvicted() {
 		c.continuity.requiredSize = 0
 	}
 	c.requireCheckpoints(listCheckpoints(tip)...)
-	return c.isLeader() && c.status.Checkpoint.Size > 0 && c.findSigningRefusal(c.status.Checkpoint.Size) == ""
+	return c.isLeader() && c.status.Head.Size > 0 && c.findSigningRefusal(c.status.Head.Size) == ""
 }
 
 func (c *Core[Requests]) isConvicted() bool {
@@ -88,12 +88,12 @@ func (c *Core[Requests]) restartContinuityCheck() {
 	}
 }
 
-// GetServedHead returns the latest signed head, or zero unless the replica serves.
+// GetServedHead returns the latest agreed head, or zero unless the replica serves.
 func (c *Core[Requests]) GetServedHead() protocol.TreeHead {
 	if c.status.Refusal != "" || !c.status.IsContinuityChecked {
 		return protocol.TreeHead{}
 	}
-	return c.status.Checkpoint.TreeHead
+	return c.status.Head
 }
 
 // AddServedHead takes the answer to one of HeadQueries, or zero if the call failed.

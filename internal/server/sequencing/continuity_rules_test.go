@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -59,7 +60,7 @@ func TestLastingDisputeStopsTheAdmissionOfRequests(t *testing.T) {
 func TestServiceResumesAfterASignedViewBeyondTheLog(t *testing.T) {
 	c := newTestCore(t, 2, 0)
 	testutil.RequireNoError(t, c.checkServing())
-	c.requireCheckpoints(c.config.Identity.SignCheckpoint(protocol.TreeHead{Size: 1 << 40}, c.config.SigningKey))
+	c.requireCheckpoints(c.config.Identity.SignCheckpoint(protocol.TreeHead{Size: 1 << 40}, protocoltest.NewKey("server")))
 	testutil.ExpectFailure(t, c.checkServing())
 }
 

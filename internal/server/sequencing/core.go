@@ -1,8 +1,8 @@
-// Package sequencing is the deterministic core between a replica's requests and its signature: rounds,
-// admission, the agreement on roots and the decision to sign.
+// Package sequencing is the deterministic core between a replica's requests and their agreed head: rounds,
+// admission, the agreement on roots and the decision to propose.
 //
 // A replica groups its requests into a submission. The leader orders the submissions of a round in a batch, which
-// Raft commits. Each replica applies the batch, and signs the resulting head once most voters report the same.
+// Raft commits. Each replica applies the batch, and passes the resulting head to package cosigning once most voters report the same.
 //
 // The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
 // monotonic scale, then [Core.TakeEffects]. Messages may be lost, repeated, delayed or reordered.
@@ -46,9 +46,8 @@ type Log interface {
 // Config is the fixed input of a Core.
 type Config struct {
 	// Key is the replica's node key.
-	Key        protocol.PublicKey
-	Identity   *protocol.Log
-	SigningKey *protocol.PrivateKey
+	Key      protocol.PublicKey
+	Identity *protocol.Log
 	// Configuration is the log's at the start of the process.
 	Configuration                 *protocol.LogConfiguration
 	Log                           Log
@@ -68,9 +67,11 @@ type Message struct {
 	Data  []byte
 }
 
-// SignedTick is a tick whose requests may be answered.
-type SignedTick[Requests any] struct {
-	Checkpoint  protocol.Checkpoint
+// AgreedTick is a tick whose head may be proposed. Its requests are answered once that is signed.
+type AgreedTick[Requests any] struct {
+	Head protocol.TreeHead
+	// Timeout bounds the wait for the signature.
+	Timeout     time.Duration
 	Submissions []*Pending[Requests]
 }
 
@@ -80,12 +81,12 @@ type Failure[Requests any] struct {
 	Err      error
 }
 
-// Effects is the output of the events since the previous TakeEffects. Each submission ends in Signed or in Failures.
+// Effects is the output of the events since the previous TakeEffects. Each submission ends in Agreed or in Failures.
 type Effects[Requests any] struct {
 	Messages []Message
 	// Proposals go to replication.Core.Propose, in order.
 	Proposals [][]byte
-	Signed    []SignedTick[Requests]
+	Agreed    []AgreedTick[Requests]
 	Failures  []Failure[Requests]
 	// IsStepDue ends the wait of the latest Step.
 	IsStepDue bool
@@ -99,9 +100,9 @@ type Effects[Requests any] struct {
 
 // Status is a snapshot of a Core. Two of them are equal if nothing has changed.
 type Status struct {
-	// Checkpoint is the latest signed one. Its size is 0 before the first.
-	Checkpoint protocol.Checkpoint
-	// AgreedSize is that of the last head that most voters have computed too, signed or not. AgreedIndex is its Raft index.
+	// Head is that of the latest AgreedTick, or zero.
+	Head protocol.TreeHead
+	// AgreedSize is that of the last head that most voters have computed too, proposed or not. AgreedIndex is its Raft index.
 	AgreedSize, AgreedIndex uint64
 	// IsDisputed says that a peer has reported another root since then.
 	IsDisputed bool
@@ -149,7 +150,7 @@ type Core[Requests any] struct {
 	err     error
 }
 
-// New returns a core that signs nothing yet.
+// New returns a core that proposes nothing yet.
 func New[Requests any](config Config, cluster replication.Status) *Core[Requests] {
 	c := &Core[Requests]{config: config, random: rand.New(rand.NewPCG(config.Seed, 1)), status: Status{Refusal: "starting"}}
 	c.submissions = submissions[Requests]{nextSequence: c.random.Uint64N(wire.MaxUint / 2), pending: map[uint64]*Pending[Requests]{}}

@@ -39,7 +39,7 @@ func newTestCore(t *testing.T, leader byte, readReplicaCount int) *testCore {
 		membership.ReadReplicas = append(membership.ReadReplicas, protocol.PublicKey{byte(4 + index)})
 	}
 	core := New[string](Config{
-		Key: protocol.PublicKey{1}, Identity: identity, SigningKey: protocoltest.NewKey("server"), Configuration: configuration, Log: store,
+		Key: protocol.PublicKey{1}, Identity: identity, Configuration: configuration, Log: store,
 		TickInterval: testTickInterval, ElectionTimeout: time.Second,
 	}, replication.Status{Term: 2, Leader: protocol.PublicKey{leader}, Membership: membership, Configured: membership})
 	core.status.IsContinuityChecked = true
@@ -80,7 +80,7 @@ func (c *testCore) requireOutcomes(expected string) {
 	c.t.Helper()
 	var signed, failed []string
 	effects := c.takeEffects()
-	for _, tick := range effects.Signed {
+	for _, tick := range effects.Agreed {
 		for _, pending := range tick.Submissions {
 			signed = append(signed, pending.Requests)
 		}
@@ -116,8 +116,8 @@ func TestHeadIsSignedOnlyAfterAPeerAgrees(t *testing.T) {
 	flipBit(&other)
 	c.receiveRoot(2, other)
 	c.receiveRoot(3, other)
-	if _, err := c.TakeEffects(); !errors.Is(err, ErrDiverged) || c.GetStatus().Checkpoint.TreeHead != head {
-		t.Errorf("an outvoted replica has error %v and checkpoint %v", err, c.GetStatus().Checkpoint)
+	if _, err := c.TakeEffects(); !errors.Is(err, ErrDiverged) || c.GetStatus().Head != head {
+		t.Errorf("an outvoted replica has error %v and checkpoint %v", err, c.GetStatus().Head)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -26,8 +27,8 @@ func TestRootAmongFiveVotersNeedsAMajority(t *testing.T) {
 	for _, peer := range []byte{3, 4, 5} {
 		c.receiveRoot(peer, other)
 	}
-	if _, err := c.TakeEffects(); !errors.Is(err, ErrDiverged) || c.GetStatus().Checkpoint.TreeHead != head {
-		t.Errorf("an outvoted replica has error %v and checkpoint %v", err, c.GetStatus().Checkpoint)
+	if _, err := c.TakeEffects(); !errors.Is(err, ErrDiverged) || c.GetStatus().Head != head {
+		t.Errorf("an outvoted replica has error %v and checkpoint %v", err, c.GetStatus().Head)
 	}
 }
 
@@ -45,7 +46,7 @@ func TestStoredViewsCompleteTheCheckInALedgerOutage(t *testing.T) {
 				c.AddLargestView(member.PublicKey, response)
 				continue
 			} else if test.isAhead {
-				response.View = new(c.config.Identity.SignCheckpoint(protocol.TreeHead{Size: 9}, c.config.SigningKey))
+				response.View = new(c.config.Identity.SignCheckpoint(protocol.TreeHead{Size: 9}, protocoltest.NewKey("server")))
 			}
 			c.AddStoredView(member.PublicKey, response)
 		}

@@ -53,7 +53,7 @@ type AppliedTick[Requests any] struct {
 	Submissions []*Pending[Requests]
 
 	rootReport
-	deadline time.Duration
+	applyTime, timeout time.Duration
 }
 
 // agreement compares this replica's heads with those of its peers.
@@ -76,7 +76,7 @@ func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Bat
 	c.now = now
 	c.window.release(batch.TimestampMillis)
 	c.pacer.addBatch(head.Size, batch.byteCount+valueref.SumBytes(batch.References))
-	tick := &AppliedTick[Requests]{rootReport: rootReport{index, head}, deadline: now + GetRequestTimeout(batch.byteCount)}
+	tick := &AppliedTick[Requests]{rootReport: rootReport{index, head}, applyTime: now, timeout: GetRequestTimeout(batch.byteCount)}
 	for _, part := range batch.parts {
 		if pending := c.submissions.pending[part.Sequence]; pending != nil && part.Origin == c.config.Key {
 			if delete(c.submissions.pending, part.Sequence); hasWrites(pending.encoded) {
@@ -127,7 +127,7 @@ func (c *Core[Requests]) repeatReport() {
 	a.nextReportTime = c.now + reportInterval
 	c.sendReport(a.latest, c.members...)
 	for _, tick := range a.ticks {
-		if c.now > tick.deadline {
+		if c.now > tick.applyTime+tick.timeout {
 			c.failTick(tick, ErrTimeout)
 		}
 	}
@@ -168,7 +168,7 @@ func countReports(reports []peerReport, matches func(peerReport) bool) (count in
 	return count
 }
 
-// compareReports signs up to the tick at position if a quorum has this replica's head, and fails if one agrees on another head.
+// compareReports releases up to the tick at position if a quorum has this replica's head, and fails if one agrees on another head.
 // Only voters count, so that any two quorums intersect.
 func (c *Core[Requests]) compareReports(position int) {
 	own := c.agreement.ticks[position].rootReport
@@ -179,7 +179,7 @@ func (c *Core[Requests]) compareReports(position int) {
 		return
 	}
 	if countReports(reports, func(report peerReport) bool { return report.head == own.head }) >= c.getRootQuorum() {
-		c.signAgreedTicks(position)
+		c.releaseAgreedTicks(position)
 		return
 	}
 	for _, report := range reports {
@@ -196,8 +196,8 @@ func (c *Core[Requests]) compareReports(position int) {
 	}
 }
 
-// signAgreedTicks signs the ticks up to position, whose head a peer has computed too.
-func (c *Core[Requests]) signAgreedTicks(position int) {
+// releaseAgreedTicks releases the ticks up to position, whose head a peer has computed too.
+func (c *Core[Requests]) releaseAgreedTicks(position int) {
 	a := &c.agreement
 	last := a.ticks[position]
 	c.status.AgreedIndex, c.status.AgreedSize, c.status.IsDisputed = last.index, last.head.Size, false
@@ -211,12 +211,12 @@ func (c *Core[Requests]) signAgreedTicks(position int) {
 		}
 		// The peer's report covers this head only as a prefix of the agreed log.
 		if c.isPrefix(tick.head, last.head) {
-			c.signTick(tick)
+			c.releaseTick(tick)
 		} else {
 			c.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "no second replica agrees on the root at size %d", tick.head.Size))
 		}
 	}
-	c.signTick(last)
+	c.releaseTick(last)
 	a.ticks = slices.Delete(a.ticks, 0, position+1)
 }
 
@@ -234,14 +234,14 @@ func (c *Core[Requests]) isPrefix(prefix, head protocol.TreeHead) bool {
 	return actual == prefix
 }
 
-// signTick is the only function that signs a checkpoint. tick's head is the agreed one or a prefix of it.
-func (c *Core[Requests]) signTick(tick *AppliedTick[Requests]) {
+// releaseTick is the only function that lets a head be proposed or signed. tick's head is the agreed one or a prefix of it.
+func (c *Core[Requests]) releaseTick(tick *AppliedTick[Requests]) {
 	if reason := c.findSigningRefusal(c.status.AgreedSize); reason != "" {
 		c.failTick(tick, protocol.Errorf(protocol.CodeUnavailable, "%s", reason))
 		return
 	}
-	c.status.Checkpoint = c.config.Identity.SignCheckpoint(tick.head, c.config.SigningKey)
-	c.effects.Signed = append(c.effects.Signed, SignedTick[Requests]{c.status.Checkpoint, tick.Submissions})
+	c.status.Head = tick.head
+	c.effects.Agreed = append(c.effects.Agreed, AgreedTick[Requests]{tick.head, tick.timeout, tick.Submissions})
 }
 
 // findSigningRefusal returns why the replica must not sign a log of the given size, or "".

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
@@ -105,7 +106,7 @@ func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, 
 	faulty, server := &lyingAggregator{Injector: i, key: replacement.key}, replacement.server
 	handleWire(server, protocol.RouteAttest, faulty.answerAttestation)
 	handleWire(server, protocol.RouteAttestBatch, faulty.answerAttestationBatch)
-	handleWire(server, protocol.RouteCosign, faulty.answerCosign)
+	handleWire(server, api.RouteCosign, faulty.answerCosign)
 	handleWire(server, protocol.RouteView, faulty.answerView)
 	handleWire(server, protocol.RouteEpoch, faulty.answerEpoch)
 	handleWire(server, protocol.RouteProgress, faulty.answerProgress)
@@ -272,7 +273,7 @@ func (l *lyingAggregator) answerProgress(ctx context.Context, request *protocol.
 }
 
 // answerEntries refuses, or alters the genuine page's first entry, or its checkpoint.
-func (l *lyingAggregator) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+func (l *lyingAggregator) answerEntries(ctx context.Context, request *api.PageRequest) (wire.Message, error) {
 	lie, page := l.selectLie(3), new(protocol.EntriesResponse)
 	if lie == 0 || callWire(ctx, l.provider.servers[0], protocol.RouteEntries, request, page) != nil || len(page.Entries) == 0 {
 		return nil, errUnavailable

@@ -3,6 +3,7 @@ package cheat
 import (
 	"context"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -12,19 +13,19 @@ func (l *lyingAggregator) getCosigners() *protocol.Cosigners {
 }
 
 // answerCosign cosigns the streamed head without a replay, or a head that is on no log, or nothing.
-func (l *lyingAggregator) answerCosign(_ context.Context, request *protocol.CosignRequest) (wire.Message, error) {
+func (l *lyingAggregator) answerCosign(_ context.Context, request *api.CosignRequest) (wire.Message, error) {
 	const cosignStreamedHead, cosignNothing, lieCount = 0, 1, 3
 	lie := l.selectLie(lieCount)
 	if request.Page == nil || lie == cosignNothing {
-		return new(protocol.CosignResponse), nil
+		return new(api.CosignResponse), nil
 	}
-	head := request.Page.Checkpoint.TreeHead
+	head := request.Page.GetProposal().Head
 	if lie != cosignStreamedHead {
 		head.Size += paddingEntryCount
 	}
 	_, member, _ := l.genesis.Log.FindAggregator(l.key.Public())
 	l.toldLies.Store(lieCosignature, true)
-	return &protocol.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
+	return &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
 }
 
 // answerView keeps no view, and signs each status in turn.

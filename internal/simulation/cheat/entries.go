@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -45,7 +46,7 @@ type invalidEntrySource struct {
 	responses map[uint64]*protocol.EntriesResponse
 }
 
-func (s *invalidEntrySource) answerEntries(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+func (s *invalidEntrySource) answerEntries(ctx context.Context, request *api.PageRequest) (wire.Message, error) {
 	const maxContinuations = 16
 	select {
 	case <-s.released:

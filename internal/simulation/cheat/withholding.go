@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
@@ -15,13 +16,15 @@ import (
 // logFaults keep a server from giving out or streaming the content of its log.
 var logFaults = netfault.Faults{
 	BlockedInboundRoutes:  []string{protocol.RouteEntries, protocol.RouteRecords},
-	BlockedOutboundRoutes: []string{protocol.RouteCosign},
+	BlockedOutboundRoutes: []string{api.RouteCosign},
+	SignsUnconfirmed:      true,
 }
 
 // commitmentFaults keep a server's commitments from the ledger and from the aggregators that would relay them.
 var commitmentFaults = netfault.Faults{
 	BlockedInboundRoutes:  []string{protocol.RouteCommitment},
 	BlockedOutboundRoutes: []string{protocol.RouteSubmit},
+	SignsUnconfirmed:      true,
 }
 
 // prepareWithholding withholds the log or the commitments for the rest of the

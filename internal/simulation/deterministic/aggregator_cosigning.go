@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -44,6 +45,9 @@ func (a *aggregator) publishCosignature(cosignature *protocol.Cosignature, suspe
 	if cosignature != nil && cosignature != a.cosignature && w.cheater != nil {
 		w.cheater.cosignatures = append(w.cheater.cosignatures, *cosignature)
 	}
+	if cosignature != nil && cosignature != a.cosignature && w.cluster != nil {
+		w.cluster.cosignatures = append(w.cluster.cosignatures, *cosignature)
+	}
 	if a.cosignature, a.suspension = cosignature, suspension; a.core.GetEvidence() != nil {
 		a.recordCause(causeEvidence, w.nowMillis)
 	}
@@ -70,13 +74,13 @@ func (a *aggregator) releaseCalls() {
 }
 
 // answerPush implements member. An aggregator that lacks more than three pages fetches them itself.
-func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*protocol.CosignResponse)) {
+func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*api.CosignResponse)) {
 	if !a.world.plan.pushesNoEntries && start <= a.log.size && a.log.size < source.size && source.size <= a.log.size+3*a.world.plan.pageEntries {
 		a.replayPage(source, source.size)
 	}
-	if a.isRunning {
+	if a.addCheckpoint(source.checkpoint); a.isRunning {
 		a.holdCall(source.size, func() {
-			respond(&protocol.CosignResponse{ReplayedSize: a.log.size, ValuesSize: a.log.GetStatus().ValuesSize, Cosignature: a.cosignature})
+			respond(&api.CosignResponse{ReplayedSize: a.log.size, ValuesSize: a.log.GetStatus().ValuesSize, Checkpoint: a.log.checkpoint, Cosignature: a.cosignature, Evidence: a.core.GetEvidence()})
 		})
 	}
 }

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
@@ -43,11 +44,12 @@ func (a *aggregator) fetchPage(source logSource) {
 	}
 	w.scheduleOn(a.process, fetchTimeoutMillis, func() { finish(follow.OutcomeFailed, 0) })
 	callAndHold(w, a.process, source.getProcess(), func(respond func(logCopy)) { w.adversary.servePage(source, a, start, respond) }, func(served logCopy) {
+		served = served.selectPage(start)
 		end := max(start, min(served.size, start+w.plan.pageEntries))
 		switch {
 		case served.size == 0 || start < served.firstHashSize || !a.replayPage(served, end):
 			finish(follow.OutcomeFailed, 0)
-		case end == start+w.plan.pageEntries && end < served.checkpoint.Size && a.isRunning:
+		case end == start+w.plan.pageEntries && end < served.getProposal().Head.Size && a.isRunning:
 			finish(follow.OutcomeFull, end-start)
 			a.fetchPages()
 		default:
@@ -59,7 +61,10 @@ func (a *aggregator) fetchPage(source logSource) {
 // replayPage has the outcomes of directory.Store.Replay for the entries of source up to end. It reports whether they are valid and on the log.
 func (a *aggregator) replayPage(source logCopy, end uint64) bool {
 	size, checkpoint := a.log.size, source.checkpoint
+	defer a.addCheckpoint(checkpoint)
 	switch {
+	case source.proposal.Head.Size > checkpoint.Size:
+		return a.replayProposal(source, end)
 	case checkpoint.Size <= size || source.size < size:
 		if checkpoint.Size <= size && !a.log.contains(checkpoint.TreeHead) {
 			a.step(func() { a.core.AdoptView(checkpoint) })
@@ -74,15 +79,46 @@ func (a *aggregator) replayPage(source logCopy, end uint64) bool {
 	case source.size == size:
 		a.step(func() { a.core.AdoptView(checkpoint) })
 	case end > size:
-		a.log.branch, a.log.size, a.log.checkpoint = source.branch, end, checkpoint
-		if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && end > invalidIndex {
-			a.log.size = invalidIndex
-			a.step(func() { a.core.AddEvidence(source.buildEntryEvidence(invalidIndex)) })
-			return false
-		}
-		a.step(func() {})
+		a.log.checkpoint = checkpoint
+		return a.appendEntries(source, end)
 	}
 	return true
+}
+
+// replayProposal is replayPage for entries under a proposal, whose conflict with the log proves nothing.
+func (a *aggregator) replayProposal(source logCopy, end uint64) bool {
+	size, stored := a.log.size, a.log.checkpoint
+	if commonSize := min(size, source.size); commonSize > 0 && !source.contains(a.log.branch.getHead(commonSize)) {
+		a.step(func() { a.core.AdoptView(source.checkpoint) })
+		return false
+	}
+	if end <= size {
+		return true
+	}
+	return (stored.Size <= size || (stored.Size <= end && source.contains(stored.TreeHead))) && a.appendEntries(source, end)
+}
+
+func (a *aggregator) appendEntries(source logCopy, end uint64) (areValid bool) {
+	a.log.branch, a.log.size, a.log.proposal = source.branch, end, source.getProposal()
+	if invalidIndex := source.branch.invalidIndex; invalidIndex > 0 && end > invalidIndex {
+		a.log.size = invalidIndex
+		a.step(func() { a.core.AddEvidence(source.buildEntryEvidence(invalidIndex)) })
+		return false
+	}
+	a.step(func() {})
+	return true
+}
+
+// addCheckpoint has the outcomes of directory.Store.AddCheckpoint.
+func (a *aggregator) addCheckpoint(checkpoint protocol.Checkpoint) {
+	switch {
+	case !a.isRunning || checkpoint.Size <= a.log.checkpoint.Size || checkpoint.Size > a.log.size:
+	case a.log.contains(checkpoint.TreeHead):
+		a.log.checkpoint = checkpoint
+		a.step(func() {})
+	default:
+		a.step(func() { a.core.AdoptView(checkpoint) })
+	}
 }
 
 // readSources calls receive with the log of one random server and with that of one random peer.

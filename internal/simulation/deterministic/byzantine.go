@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -168,14 +169,14 @@ func (b *byzantineAggregator) answerView(expected *protocol.Cosigners, view prot
 }
 
 // answerPush implements member. The cosignature is on a head that is not the server's if the aggregator forges.
-func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(*protocol.CosignResponse)) {
+func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(*api.CosignResponse)) {
 	w, head := b.world, source.checkpoint.TreeHead
 	if b.forgesEvidence {
 		head.Root[0]++
 	}
 	if b.answers {
 		cosignature := b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), head)[0]
-		respond(&protocol.CosignResponse{ReplayedSize: source.size, ValuesSize: source.size, Cosignature: &cosignature})
+		respond(&api.CosignResponse{ReplayedSize: source.size, ValuesSize: source.size, Cosignature: &cosignature})
 	}
 }
 

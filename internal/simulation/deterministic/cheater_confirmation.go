@@ -3,6 +3,7 @@ package deterministic
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -35,7 +36,7 @@ func (s *cheater) withholdsConfirmation(sender *process) bool {
 func (s *cheater) pushLog() {
 	for _, a := range s.world.aggregators {
 		if source, isServed := s.getSource(a.index); isServed && source.size > a.log.size {
-			s.world.send(s.process, a.process, func() { a.answerPush(source, 0, func(*protocol.CosignResponse) {}) })
+			s.world.send(s.process, a.process, func() { a.answerPush(source, 0, func(*api.CosignResponse) {}) })
 		}
 	}
 }

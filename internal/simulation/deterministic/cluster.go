@@ -29,6 +29,8 @@ type cluster struct {
 	replicas []*serverReplica
 	// membership is the one in every replica's configuration.
 	membership replication.Membership
+	// cosignatures are those of the correct aggregators.
+	cosignatures []protocol.Cosignature
 	clusterFaults
 }
 
@@ -108,25 +110,24 @@ func (r *serverReplica) sendLocalWrite(writes []protocol.WriteWithValue) {
 
 func ignoreResponse(wire.Message, error) {}
 
-// checkSignature requires that all signed checkpoints are on one valid log, which it copies to the main branch.
-// Any other signature is evidence, whether or not somebody posts it in this run.
-func (c *cluster) checkSignature(r *serverReplica, checkpoint protocol.Checkpoint) (isOnLog bool) {
+// checkAgreedHead requires that all proposed heads are on one valid log, which it copies to the main branch.
+// A signature on any other is evidence, whether or not somebody posts it in this run.
+func (c *cluster) checkAgreedHead(r *serverReplica, head protocol.TreeHead) (isOnLog bool) {
 	w, main := c.world, c.world.main
 	if r.replication.GetStatus().IsRecovering {
-		w.failf(Rule, "%s signs a checkpoint of size %d during its recovery", r.name, checkpoint.Size)
+		w.failf(Rule, "%s proposes a head of size %d during its recovery", r.name, head.Size)
 	}
-	if previousSize := main.getSize(); checkpoint.Size > previousSize && r.store.contains(checkpoint.TreeHead, r.Size()) &&
-		(previousSize == 0 || r.store.contains(main.checkpoint.TreeHead, r.Size())) {
-		main.copyEntries(r.store.entries[previousSize:checkpoint.Size])
-		main.checkpoint = checkpoint
+	if previousSize := main.getSize(); head.Size > previousSize && r.store.contains(head, r.Size()) &&
+		(previousSize == 0 || r.store.contains(main.getHead(previousSize), r.Size())) {
+		main.copyEntries(r.store.entries[previousSize:head.Size])
 		for _, entry := range main.entries[previousSize:] {
 			if entry.Write != nil && w.identity.VerifyWriteSignature(entry.Write) != nil {
-				w.failf(NoFalseConviction, "%s signs a log with a write whose signature is invalid", r.name)
+				w.failf(NoFalseConviction, "%s proposes a log with a write whose signature is invalid", r.name)
 			}
 		}
 	}
-	if isOnLog = main.contains(checkpoint.TreeHead, main.getSize()); !isOnLog {
-		w.failf(NoFalseConviction, "%s signs a checkpoint of size %d that conflicts with the signed log of size %d", r.name, checkpoint.Size, main.getSize())
+	if isOnLog = main.contains(head, main.getSize()); !isOnLog {
+		w.failf(NoFalseConviction, "%s proposes a head of size %d that conflicts with the proposed log of size %d", r.name, head.Size, main.getSize())
 	}
 	return isOnLog
 }
@@ -157,7 +158,7 @@ func (c *cluster) findLaggingReplica() string {
 		switch status := r.sequencing.GetStatus(); {
 		case !r.isServing():
 			return r.name + " does not serve: " + status.Refusal
-		case status.Checkpoint.Size < c.endSize:
+		case r.cosigning.GetStatus().Checkpoint.Size < c.endSize:
 			return r.name + " has not caught up"
 		case slices.Contains(r.replication.GetStatus().Membership.Voters, r.key) != slices.Contains(c.membership.Voters, r.key):
 			return r.name + " does not have its configured role"

@@ -134,11 +134,13 @@ func (b *branch) prove(size uint64, positions ...uint64) protocol.RangeProof {
 	return must(protocol.ProveRanges(protocol.NormalizeCuts(size, positions...), b.nodes.ReadNode))
 }
 
-// logCopy is the first size entries of a branch, under a checkpoint that may be larger.
+// logCopy is the first size entries of a branch, under a checkpoint or proposal that may be larger.
 type logCopy struct {
-	branch            *branch
-	size              uint64
-	checkpoint        protocol.Checkpoint
+	branch     *branch
+	size       uint64
+	checkpoint protocol.Checkpoint
+	// proposal counts only if it is larger than checkpoint.
+	proposal          protocol.Proposal
 	isLagging, isSlow bool
 	// firstHashSize is the size below which entries and hashes await their backfill, or 0.
 	firstHashSize uint64
@@ -153,13 +155,29 @@ func (b *branch) getCopy() logCopy {
 	return logCopy{branch: b, size: b.checkpoint.Size, checkpoint: b.checkpoint}
 }
 
+func (r *logCopy) getProposal() protocol.Proposal {
+	if r.proposal.Head.Size > r.checkpoint.Size {
+		return r.proposal
+	}
+	return r.checkpoint.AsProposal()
+}
+
+// selectPage returns what directory.Store.AnswerPage serves from start on.
+func (r *logCopy) selectPage(start uint64) logCopy {
+	page := *r
+	if start < r.checkpoint.Size {
+		page.size, page.proposal = min(r.size, r.checkpoint.Size), protocol.Proposal{}
+	}
+	return page
+}
+
 func (r *logCopy) contains(head protocol.TreeHead) bool {
 	return r.size > 0 && r.branch.contains(head, r.size)
 }
 
 // GetStatus implements audit.Log.
 func (r *logCopy) GetStatus() audit.LogStatus {
-	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Checkpoint: r.checkpoint, IsLagging: r.isLagging, IsSlow: r.isSlow}
+	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Proposal: r.getProposal(), Checkpoint: r.checkpoint, IsLagging: r.isLagging, IsSlow: r.isSlow}
 	if r.size > 0 && r.branch.discardedIndex > 0 {
 		status.ValuesSize = min(r.size, r.branch.discardedIndex)
 	}
@@ -203,7 +221,7 @@ func (r *logCopy) Prove(size uint64, positions ...uint64) (protocol.RangeProof, 
 
 // ObserveWrite implements audit.Log.
 func (r *logCopy) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
-	for index := r.firstHashSize; index < r.size; index++ {
+	for index := r.firstHashSize; index < min(r.size, r.checkpoint.Size); index++ {
 		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.Version == version {
 			return r.observeEntry(index), nil
 		}
@@ -213,11 +231,12 @@ func (r *logCopy) ObserveWrite(key string, version uint64) (*protocol.Observatio
 
 // ObserveState implements audit.Log.
 func (r *logCopy) ObserveState(key string) (*protocol.Observation, error) {
-	if r.size == 0 {
+	size := min(r.size, r.checkpoint.Size)
+	if size == 0 {
 		return nil, errBeyondLog
 	}
-	observation := r.observeEntry(r.size - 1)
-	observation.State = new(proveState(key, r.branch.records[r.branch.getOffset(r.size-1)]))
+	observation := r.observeEntry(size - 1)
+	observation.State = new(proveState(key, r.branch.records[r.branch.getOffset(size-1)]))
 	observation.Key = key
 	return observation, nil
 }
@@ -230,8 +249,7 @@ func (r *logCopy) observeEntry(index uint64) *protocol.Observation {
 
 // buildEntryEvidence returns evidence against the tick at index, which is valid only if that tick is invalid.
 func (r *logCopy) buildEntryEvidence(index uint64) *protocol.Evidence {
-	return &protocol.Evidence{InvalidEntry: &protocol.InvalidEntry{
-		Checkpoint: r.checkpoint, Index: index, Previous: wire.Encode(&r.branch.entries[index-1]), Entry: wire.Encode(&r.branch.entries[index]),
-		Proof: r.branch.prove(r.checkpoint.Size, index-1, index, index+1),
-	}}
+	invalid := protocol.NewInvalidEntry(r.getProposal(), index, wire.Encode(&r.branch.entries[index]))
+	invalid.Previous, invalid.Proof = wire.Encode(&r.branch.entries[index-1]), r.branch.prove(invalid.Checkpoint.Size, index-1, index, index+1)
+	return &protocol.Evidence{InvalidEntry: invalid}
 }

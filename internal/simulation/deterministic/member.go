@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -20,7 +21,7 @@ type member interface {
 	takeReceipts(receipts *audit.Receipts) bool
 	// answerView and answerPush call respond at most once, now or later. expected are the cosigners that the client knows.
 	answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer))
-	answerPush(source logCopy, start uint64, respond func(*protocol.CosignResponse))
+	answerPush(source logCopy, start uint64, respond func(*api.CosignResponse))
 	answerBoundary() (protocol.EpochResponse, bool)
 	answerLargestView() (*protocol.LargestViewResponse, bool)
 	// retire takes the owner's sealed retirement and returns the last head.

@@ -167,6 +167,8 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		return p
 	}
 	switch seed % directedSeedPeriod {
+	case directedSeedPeriod - 3, directedSeedPeriod - 4:
+		p.signsUnconfirmed = true
 	case directedSeedPeriod - 1: // Only the quorum of ok reports keeps the victim's epoch from being consistent.
 		p.cheat = cheats[slices.IndexFunc(cheats, func(c cheat) bool { return c.releasesLog })]
 		p.hideOneVictim(random)

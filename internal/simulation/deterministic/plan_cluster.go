@@ -10,7 +10,8 @@ type clusterPlan struct {
 	replicaRequestRate, clusterFaultRate float64
 	clusterFaultKinds                    []clusterFault
 	// schedule, if set, replaces the random faults.
-	schedule *directedSchedule
+	schedule         *directedSchedule
+	signsUnconfirmed bool
 }
 
 func drawClusterPlan(random *rand.Rand) clusterPlan {

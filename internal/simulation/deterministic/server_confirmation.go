@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -12,6 +13,7 @@ func (r *serverReplica) updateCosigning(event func()) {
 	event()
 	status, effects := r.cosigning.GetStatus(), r.cosigning.TakeEffects()
 	r.sequencing.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: status.ReplayedSize, ValuesSize: status.ValuesSize, IsUnreachable: status.IsUnreachable})
+	r.checkConfirmation(status.Checkpoint)
 	for _, push := range effects.Pushes {
 		r.sendPush(push)
 	}
@@ -23,20 +25,20 @@ func (r *serverReplica) updateCosigning(event func()) {
 		}
 	}
 	for _, release := range effects.Releases {
-		release.Held(release.Cosignatures)
+		release.Held(release.Checkpoint, release.Cosignatures)
 	}
 }
 
 func (r *serverReplica) sendPush(push cosigning.Push) {
 	w, isFinished := r.world, false
-	finish := func(answer *protocol.CosignResponse) {
+	finish := func(answer *api.CosignResponse) {
 		if !isFinished {
 			isFinished = true
 			r.updateCosigning(func() { r.cosigning.AddAnswer(r.getNow(), push, answer) })
 		}
 	}
-	target, source := w.findMember(push.To.PublicKey), logCopy{branch: w.main, size: push.Checkpoint.Size, checkpoint: push.Checkpoint}
-	callAndHold(w, r.process, target.getProcess(), func(respond func(*protocol.CosignResponse)) { target.answerPush(source, push.Start, respond) }, finish)
+	target, source := w.findMember(push.To.PublicKey), logCopy{branch: w.main, size: push.Proposal.Head.Size, proposal: push.Proposal, checkpoint: push.Checkpoint}
+	callAndHold(w, r.process, target.getProcess(), func(respond func(*api.CosignResponse)) { target.answerPush(source, push.Start, respond) }, finish)
 	w.scheduleOn(r.process, uint64(cosigning.PushTimeout.Milliseconds()), func() { finish(nil) })
 }
 
@@ -47,7 +49,7 @@ func (r *serverReplica) confirm(_ *process, view protocol.TreeHead, respond func
 		return
 	}
 	r.updateCosigning(func() {
-		r.cosigning.Hold(r.getNow(), view.Size, func(cosignatures []protocol.Cosignature) {
+		r.cosigning.Hold(r.getNow(), view.Size, func(_ protocol.Checkpoint, cosignatures []protocol.Cosignature) {
 			var confirmation *protocol.DetachedConfirmation
 			if cosignatures != nil {
 				confirmation = must(protocol.NewDetachedConfirmation(view.Size, cosignatures, r.ReadNode))

@@ -34,7 +34,7 @@ type replicaMemory struct {
 	startMillis uint64
 	replication *replication.Core
 	sequencing  *sequencing.Core[[]*serverRequest]
-	cosigning   *cosigning.Core[func([]protocol.Cosignature)]
+	cosigning   *cosigning.Core[releaseFunction]
 	applier     *replication.Applier
 	committer   *sequencing.Committer
 	follower    *follower
@@ -75,11 +75,12 @@ func (r *serverReplica) start() {
 		Incarnation: 1000*r.getWallMillis() + w.random.Uint64N(1000), Seed: w.random.Uint64(), Logger: silentRaftLogger,
 	})
 	r.sequencing = sequencing.New[[]*serverRequest](sequencing.Config{
-		Key: r.key, Identity: w.identity, SigningKey: serverKey, Configuration: &w.genesis.Log, Log: r,
+		Key: r.key, Identity: w.identity, Configuration: &w.genesis.Log, Log: r,
 		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
 		MinWriteRate: w.plan.minWriteRate, UnreplayedEntries: w.plan.unreplayedEntries,
 	}, r.replication.GetStatus())
-	r.cosigning = cosigning.New[func([]protocol.Cosignature)](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, Log: r})
+	r.cosigning = cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, SigningKey: serverKey, Log: r})
+	r.cosigning.SetSignsUnconfirmed(w.plan.signsUnconfirmed)
 	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})
 	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
 		r.replication.SetAuditState(r.sequencing.GetStatus().Audit)
@@ -99,9 +100,10 @@ func (r *serverReplica) tick() {
 	r.cosigning.SetConfigurations(update.Final.Configurations)
 	r.stagingConfiguration = &update.Final.ListActiveConfigurations(r.world.genesis.Ledger, update.FinalHeight)[0]
 	r.savedHead = update.Final.Progress.Saved
-	if r.sequencing.SetLedger(update.Tip) {
+	r.cosigning.SetLedger(update.Tip, update.Final)
+	if checkpoint := r.cosigning.GetStatus().Checkpoint; r.sequencing.SetLedger(update.Tip) && checkpoint.Size > 0 {
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
-		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, r.sequencing.GetStatus().Checkpoint, r.ReadNode) // The next update repeats it.
+		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, checkpoint, r.ReadNode) // The next update repeats it.
 		r.world.submitTransactions(r.process, transactions)
 	}
 }
@@ -262,10 +264,9 @@ func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*se
 	if effects.IsStepDue {
 		r.scheduleRound(w.nowMillis + 1)
 	}
-	for _, tick := range effects.Signed {
-		if r.cluster.checkSignature(r, tick.Checkpoint) {
-			r.updateCosigning(func() { r.cosigning.AddCheckpoint(r.getNow(), tick.Checkpoint) })
-			r.answerRequests(tick)
+	for _, tick := range effects.Agreed {
+		if r.cluster.checkAgreedHead(r, tick.Head) {
+			r.holdTick(tick)
 		}
 	}
 	for _, failure := range effects.Failures {

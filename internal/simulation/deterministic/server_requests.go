@@ -65,24 +65,16 @@ func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
 	return nil
 }
 
-func (r *serverReplica) answerRequests(tick sequencing.SignedTick[[]*serverRequest]) {
-	for _, pending := range tick.Submissions {
-		for _, request := range pending.Requests {
-			r.world.sendReceipt(r, r.store, tick.Checkpoint, request)
-		}
-	}
-}
-
-// getSource implements logSource. checkSignature has shown that the checkpoint is on the main log.
+// getSource implements logSource. checkAgreedHead has shown that the proposal is on the main log.
 func (r *serverReplica) getSource(int) (source logCopy, isServed bool) {
-	checkpoint := r.sequencing.GetStatus().Checkpoint
-	return logCopy{branch: r.world.main, size: checkpoint.Size, checkpoint: checkpoint}, r.world.main.contains(checkpoint.TreeHead, r.world.main.getSize())
+	main, proposal := r.world.main, r.cosigning.GetProposal()
+	return logCopy{branch: main, size: proposal.Head.Size, checkpoint: r.cosigning.GetStatus().Checkpoint, proposal: proposal}, main.contains(proposal.Head, main.getSize())
 }
 
 // getCommitment implements endpoint.
 func (r *serverReplica) getCommitment() (*protocol.Commitment, bool) {
-	status := r.sequencing.GetStatus()
-	if status.Refusal != "" {
+	status := r.cosigning.GetStatus()
+	if r.sequencing.GetStatus().Refusal != "" || status.Checkpoint.Size == 0 {
 		return nil, false
 	}
 	return r.world.signCommitment(r.follower, status.Checkpoint)

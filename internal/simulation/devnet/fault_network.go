@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
@@ -28,6 +29,7 @@ func (c *Controller) sendNetworkFaults(ctx context.Context, n *deployment.Node, 
 		union.BlockedKeys = append(union.BlockedKeys, faults.BlockedKeys...)
 		union.BlockedInboundRoutes = append(union.BlockedInboundRoutes, faults.BlockedInboundRoutes...)
 		union.BlockedOutboundRoutes = append(union.BlockedOutboundRoutes, faults.BlockedOutboundRoutes...)
+		union.SignsUnconfirmed = union.SignsUnconfirmed || faults.SignsUnconfirmed
 		union.Isolated = union.Isolated || faults.Isolated
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -163,7 +165,8 @@ func (c *Controller) injectWithholding(ctx context.Context, fault *Fault, observ
 	for _, n := range slices.Concat(c.ListNodes(deployment.RoleServer), c.ListNodes(deployment.RoleEdge)) {
 		byNode[n] = netfault.Faults{
 			BlockedInboundRoutes:  []string{protocol.RouteConfirmation, protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayValues, protocol.RouteProgress},
-			BlockedOutboundRoutes: []string{protocol.RouteCosign},
+			BlockedOutboundRoutes: []string{api.RouteCosign},
+			SignsUnconfirmed:      true,
 		}
 	}
 	return c.runNetworkFault(ctx, fault, observation, byNode)

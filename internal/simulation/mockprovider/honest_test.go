@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -26,7 +27,7 @@ func (c *cluster) startFalseReports() {
 			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}
 			return &answer, nil
 		})
-		handleRoute(listener, protocol.RouteEntries, func(_ context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+		handleRoute(listener, protocol.RouteEntries, func(_ context.Context, request *api.PageRequest) (wire.Message, error) {
 			p.Lock()
 			defer p.Unlock()
 			return p.public.buildPage(request.Start, request.Start+rand.Uint64N(2), false), nil
@@ -44,7 +45,7 @@ func (c *cluster) startFalseReports() {
 		p.Unlock()
 		page.Values[0] = []byte("another value")
 		for _, member := range honestMembers {
-			_, _ = connections[member].Call(ctx, protocol.RouteCosign, wire.Encode(&protocol.CosignRequest{Start: start, Page: page}))
+			_, _ = connections[member].Call(ctx, api.RouteCosign, wire.Encode(&api.CosignRequest{Start: start, Page: &api.Page{EntriesResponse: *page}}))
 			c.attestAnonymously(ctx, member, oldView, page.Checkpoint)
 		}
 		tip, key := c.tip.Load(), protocol.GenerateKey()
@@ -117,10 +118,10 @@ func (c *cluster) pushForgedPages(key *protocol.PrivateKey) {
 		connection := c.connectTo(c.cosigners.Group[member], key)
 		c.runRepeatedly(1, 100*time.Millisecond, func(ctx context.Context) {
 			p.Lock()
-			request := &protocol.CosignRequest{Start: p.public.size, Page: p.public.buildPage(p.public.size, p.public.size, false)}
+			request := &api.CosignRequest{Start: p.public.size, Page: &api.Page{EntriesResponse: *p.public.buildPage(p.public.size, p.public.size, false)}}
 			p.Unlock()
 			request.Page.Entries = entries
-			_, _ = connection.Call(ctx, protocol.RouteCosign, wire.Encode(request))
+			_, _ = connection.Call(ctx, api.RouteCosign, wire.Encode(request))
 		})
 	}
 }
@@ -147,8 +148,8 @@ func TestForgedPagesDelayNoVerdict(t *testing.T) {
 func TestFaultyPeerSpoilsNoAnswerOfAnHonestMember(t *testing.T) {
 	c := startCluster(t)
 	c.startFaultyAggregator(func(listener *inbound.Server) {
-		handleRoute(listener, protocol.RouteCosign, func(_ context.Context, request *protocol.CosignRequest) (wire.Message, error) {
-			return &protocol.CosignResponse{Cosignature: new(c.cosigners.Cosign(c.fabricateView(request.MinimumSize).TreeHead, faultyMember, faultyKey))}, nil
+		handleRoute(listener, api.RouteCosign, func(_ context.Context, request *api.CosignRequest) (wire.Message, error) {
+			return &api.CosignResponse{Cosignature: new(c.cosigners.Cosign(c.fabricateView(request.MinimumSize).TreeHead, faultyMember, faultyKey))}, nil
 		})
 		handleRoute(listener, protocol.RouteAttestBatch, func(_ context.Context, batch *protocol.AttestationBatch) (wire.Message, error) {
 			late := protocol.AcknowledgmentTree{Epoch: 1000, Leaves: []protocol.AcknowledgedAttestation{{Statuses: []protocol.ViewStatus{protocol.ViewMatched}}}}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -78,8 +79,8 @@ func TestInconsistentMessagesStopNoAggregator(t *testing.T) {
 	for range 100 {
 		p.Lock()
 		p.public.appendWrite(p.public.state.NewWrite("owner", "bob/key", []byte("value")))
-		push, receipt := &protocol.CosignRequest{Start: random.Uint64N(p.public.size)}, p.public.observeKey(victimKey)
-		push.Page, _ = p.buildPage(p.public, &protocol.EntriesRequest{Start: push.Start})
+		push, receipt := &api.CosignRequest{Start: random.Uint64N(p.public.size)}, p.public.observeKey(victimKey)
+		push.Page = p.buildStreamPage(p.public, &protocol.EntriesRequest{Start: push.Start})
 		switch random.IntN(4) {
 		case 0:
 			push.Start, receipt.Index = drawSize(), drawSize()
@@ -91,7 +92,7 @@ func TestInconsistentMessagesStopNoAggregator(t *testing.T) {
 		p.Unlock()
 		for _, member := range honestMembers {
 			_, _ = c.serverConnections[member].Call(c.Context(), protocol.RouteReceipts, wire.Encode(&protocol.ReceiptUpload{Observations: []protocol.Observation{receipt}}))
-			_, _ = c.serverConnections[member].Call(c.Context(), protocol.RouteCosign, wire.Encode(push))
+			_, _ = c.serverConnections[member].Call(c.Context(), api.RouteCosign, wire.Encode(push))
 		}
 	}
 	p.runLocked(func() { p.buildPage = buildValidPage })

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -106,9 +107,9 @@ func (p *provider) registerRoutes(listener *inbound.Server) {
 	handleOperation(p, listener, protocol.RouteWrite, protocol.RouteConfirmedWrite,
 		func(request *protocol.WriteRequest) string { return request.Writes[0].Write.Key },
 		func(served *branch, request *protocol.WriteRequest) wire.Message { return served.answerWrite(request) })
-	handleRoute(listener, protocol.RouteEntries, func(ctx context.Context, request *protocol.EntriesRequest) (wire.Message, error) {
+	handleRoute(listener, protocol.RouteEntries, func(ctx context.Context, request *api.PageRequest) (wire.Message, error) {
 		p.Lock()
-		page, delay := p.buildPage(p.public, request)
+		page, delay := p.buildPage(p.public, &request.EntriesRequest)
 		p.Unlock()
 		if page == nil {
 			return nil, protocol.Errorf(protocol.CodePruned, "entry %d is pruned", request.Start)
@@ -133,17 +134,17 @@ func (p *provider) signCommitment(epoch, size uint64) protocol.Commitment {
 
 // streamBranch sends served to member, and returns its cosignature on at least size entries, or nil.
 func (p *provider) streamBranch(ctx context.Context, member int, served *branch, size uint64) *protocol.Cosignature {
-	var response protocol.CosignResponse
+	var response api.CosignResponse
 	connection := p.cluster.serverConnections[member]
-	if transport.CallWire(ctx, connection, protocol.RouteCosign, &protocol.CosignRequest{}, &response) != nil {
+	if transport.CallWire(ctx, connection, api.RouteCosign, &api.CosignRequest{}, &response) != nil {
 		return nil
 	}
-	request := &protocol.CosignRequest{MinimumSize: size, Start: min(response.ReplayedSize, size-1)}
+	request := &api.CosignRequest{MinimumSize: size, Start: min(response.ReplayedSize, size-1)}
 	p.runLocked(func() {
-		request.Page, _ = p.buildPage(served, &protocol.EntriesRequest{Start: request.Start, WithValues: true})
+		request.Page = p.buildStreamPage(served, &protocol.EntriesRequest{Start: request.Start, WithValues: true})
 	})
-	response = protocol.CosignResponse{}
-	if transport.CallWire(ctx, connection, protocol.RouteCosign, request, &response) != nil || response.Cosignature == nil || response.Cosignature.Head.Size < size {
+	response = api.CosignResponse{}
+	if transport.CallWire(ctx, connection, api.RouteCosign, request, &response) != nil || response.Cosignature == nil || response.Cosignature.Head.Size < size {
 		return nil
 	}
 	return response.Cosignature
@@ -219,4 +220,12 @@ func (p *provider) relayBoundary(ctx context.Context, nonce *protocol.Hash) (wir
 		return nil, errUnavailable
 	}
 	return relayed, wait.Sleep(ctx, delay)
+}
+
+// buildStreamPage returns nil for a withheld page.
+func (p *provider) buildStreamPage(served *branch, request *protocol.EntriesRequest) *api.Page {
+	if page, _ := p.buildPage(served, request); page != nil {
+		return &api.Page{EntriesResponse: *page}
+	}
+	return nil
 }

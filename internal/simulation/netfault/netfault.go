@@ -27,6 +27,8 @@ type Faults struct {
 	BlockedOutboundRoutes []string
 	// Isolated blocks all traffic, including that of clients.
 	Isolated bool
+	// SignsUnconfirmed makes a server sign its responses without the aggregators, as a dishonest provider would.
+	SignsUnconfirmed bool
 }
 
 var errBlocked = protocol.Errorf(protocol.CodeUnavailable, "blocked by an injected network fault")
@@ -46,9 +48,13 @@ type filter struct {
 }
 
 // NewFilter is the argument of node.Config.SetTrafficFilter that lets the control key call SetFaults.
-func NewFilter(n *node.Node) node.TrafficFilter {
+func NewFilter(n *node.Node) node.TrafficFilter { return NewServerFilter(n, new(atomic.Bool)) }
+
+// NewServerFilter is NewFilter, and also keeps signsUnconfirmed equal to Faults.SignsUnconfirmed.
+func NewServerFilter(n *node.Node, signsUnconfirmed *atomic.Bool) node.TrafficFilter {
 	f := new(filter)
 	n.HandleControl(routeFaults, inbound.BlockingCBOR(func(_ context.Context, faults Faults) (uint64, error) {
+		signsUnconfirmed.Store(faults.SignsUnconfirmed)
 		if previous := f.faults.Swap(&faults); previous != nil || !faults.isEmpty() {
 			n.Logger.Warn("network faults set", "faults", faults)
 		}
@@ -58,7 +64,7 @@ func NewFilter(n *node.Node) node.TrafficFilter {
 }
 
 func (f *Faults) isEmpty() bool {
-	return !f.Isolated && len(f.BlockedKeys)+len(f.BlockedInboundRoutes)+len(f.BlockedOutboundRoutes) == 0
+	return !f.Isolated && !f.SignsUnconfirmed && len(f.BlockedKeys)+len(f.BlockedInboundRoutes)+len(f.BlockedOutboundRoutes) == 0
 }
 
 func (f *filter) checkTraffic(faults *Faults, key protocol.PublicKey, blockedRoutes []string, route string) error {

@@ -1,6 +1,9 @@
 package directory
 
 import (
+	"cmp"
+
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -38,16 +41,20 @@ type signedView struct {
 	dataset    *dataset
 	state      *state
 	checkpoint protocol.Checkpoint
+	// size is that of the head under which a page is proven.
+	size uint64
 }
 
-// getSignedView uses checkpoint if it is within the log, and the stored checkpoint otherwise.
+var errNoCheckpoint = protocol.Errorf(protocol.CodeUnavailable, "this node has no checkpoint yet")
+
+// getSignedView uses checkpoint if it is within the log, and the stored checkpoint otherwise. Without either, it also returns errNoCheckpoint.
 func (s *Store) getSignedView(checkpoint protocol.Checkpoint) (signedView, error) {
 	view := signedView{dataset: s.current.Load(), checkpoint: checkpoint}
 	if view.state = view.dataset.state.Load(); checkpoint.Size == 0 || checkpoint.Size > view.state.Head.Size {
 		view.checkpoint = view.state.Checkpoint
 	}
-	if view.checkpoint.Size == 0 {
-		return view, protocol.Errorf(protocol.CodeUnavailable, "this node has no checkpoint yet")
+	if view.size = view.checkpoint.Size; view.size == 0 {
+		return view, errNoCheckpoint
 	}
 	return view, nil
 }
@@ -58,7 +65,7 @@ func (v signedView) prove(size uint64, positions ...uint64) (protocol.RangeProof
 		return protocol.ProveRanges(cuts, v.dataset.hashes.readNode)
 	}
 	beyond := protocol.PartialTree{}
-	for node := range protocol.RangeNodes(logSize, v.state.Checkpoint.Size) {
+	for node := range protocol.RangeNodes(logSize, v.state.Proposal.Head.Size) {
 		beyond[node] = v.state.suffix[len(beyond)]
 	}
 	return protocol.ProveRanges(cuts, v.dataset.extendReader(logSize, beyond))
@@ -69,13 +76,14 @@ func (v signedView) prove(size uint64, positions ...uint64) (protocol.RangeProof
 // Checkpoint, which selects Status.Checkpoint.
 func (s *Store) AnswerProof(request *protocol.ProofRequest, checkpoint protocol.Checkpoint) (*protocol.ProofResponse, error) {
 	view, err := s.getSignedView(checkpoint)
-	if err != nil {
+	size := request.Size
+	isReplayed := size > 0 && size <= min(view.state.Head.Size, view.state.Proposal.Head.Size)
+	if err != nil && !isReplayed {
 		return nil, err
 	}
-	size := request.Size
 	if size == 0 {
 		size = view.checkpoint.Size
-	} else if size > view.checkpoint.Size {
+	} else if size > view.checkpoint.Size && !isReplayed {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "size %d is beyond this node's checkpoint of size %d", size, view.checkpoint.Size)
 	}
 	proof, err := view.prove(size, request.Positions...)
@@ -93,6 +101,25 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 	if err != nil {
 		return nil, err
 	}
+	return s.buildRetainedPage(view, request)
+}
+
+// AnswerPage is AnswerEntries for a request that may accept entries beyond the checkpoint. A zero proposal selects Status.Proposal.
+func (s *Store) AnswerPage(request *api.PageRequest, checkpoint protocol.Checkpoint, proposal protocol.Proposal) (*api.Page, error) {
+	view, err := s.getSignedView(checkpoint)
+	proposal = cmp.Or(proposal, view.state.Proposal)
+	if !request.AcceptsProposal || request.Start < view.size || proposal.Head.Size <= view.size || (err == nil && proposal.Head.Size <= request.Start) {
+		return api.NewPage(s.AnswerEntries(&request.EntriesRequest, checkpoint))
+	}
+	view.size = proposal.Head.Size
+	page, err := api.NewPage(s.buildRetainedPage(view, &request.EntriesRequest))
+	if err == nil {
+		page.Proposal = &proposal
+	}
+	return page, err
+}
+
+func (s *Store) buildRetainedPage(view signedView, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
 	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
 		return nil, view.state.makePrunedError(request.Start)
 	}
@@ -101,7 +128,7 @@ func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint proto
 
 func (s *Store) buildEntriesPage(v signedView, request *protocol.EntriesRequest, scan entryScanner) (*protocol.EntriesResponse, error) {
 	response := &protocol.EntriesResponse{Checkpoint: v.checkpoint}
-	end, byteCount := min(v.checkpoint.Size, v.state.Head.Size, request.Start+protocol.MaxPageItems), 0
+	end, byteCount := min(v.size, v.state.Head.Size, request.Start+protocol.MaxPageItems), 0
 	var items []pageValue
 	err := scan(request.Start, end, func(index uint64, stored *storedEntry) (err error) {
 		item := pageValue{stored: stored.value}
@@ -134,17 +161,21 @@ func (s *Store) buildEntriesPage(v signedView, request *protocol.EntriesRequest,
 		return nil, err
 	}
 	start := min(request.Start, v.state.Head.Size)
-	if response.Proof, err = v.prove(v.checkpoint.Size, start, start+uint64(len(response.Entries))); err != nil {
+	if response.Proof, err = v.prove(v.size, start, start+uint64(len(response.Entries))); err != nil {
 		return nil, err
 	}
-	if start < request.Start && request.Start < v.checkpoint.Size {
+	if start < request.Start && request.Start < v.size {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "start %d is beyond the %d entries that this node has replayed", request.Start, start)
 	}
 	return response, nil
 }
 
 // AnswerRecords answers RouteRecords. The next page starts after the key hash of the last record.
+// A replayed log lists no write beyond its checkpoint, since the caller could not get that entry.
 func (s *Store) AnswerRecords(request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+	if status := s.GetStatus(); status.Proposal.Head.Size > status.Checkpoint.Size {
+		return s.buildRecordsPage(request, status.Checkpoint.Size)
+	}
 	return s.buildRecordsPage(request, wire.MaxUint)
 }
 
@@ -217,34 +248,29 @@ func (s *Store) ObserveWrite(key string, version uint64, checkpoint protocol.Che
 	if err != nil {
 		return nil, err
 	}
-	return s.observe(key, found, nil, checkpoint)
+	return s.ProveObservation(protocol.Observation{Index: found.Index, Entry: found.Entry, Key: key}, checkpoint)
 }
 
-// ObserveState returns the observation of key, or of its absence, at the log's
-// last entry under Status.Checkpoint. Unlike ObserveWrite, it needs no retained write.
-func (s *Store) ObserveState(key string) (*protocol.Observation, error) {
+// ReadState returns the observation of key, or of its absence, at the log's last entry,
+// without a checkpoint or a log proof. Unlike ObserveWrite, it needs no retained write.
+func (s *Store) ReadState(key string) (protocol.Observation, error) {
 	lookup := new(Lookup)
 	if err := s.Read(key, lookup); err != nil {
-		return nil, err
+		return protocol.Observation{}, err
 	}
 	entry, err := s.ReadEntry(lookup.Size - 1)
-	if err != nil {
-		return nil, err
-	}
-	return s.observe(key, protocol.IndexedEntry{Index: lookup.Size - 1, Entry: entry}, &lookup.Proof, protocol.Checkpoint{})
+	return protocol.Observation{Index: lookup.Size - 1, Entry: entry, Key: key, State: &lookup.Proof}, err
 }
 
-func (s *Store) observe(key string, at protocol.IndexedEntry, state *protocol.StateProof, checkpoint protocol.Checkpoint) (*protocol.Observation, error) {
+// ProveObservation adds the checkpoint and the log proof to observation. It returns CodeNotFound if its entry is not under the checkpoint.
+func (s *Store) ProveObservation(observation protocol.Observation, checkpoint protocol.Checkpoint) (*protocol.Observation, error) {
 	view, err := s.getSignedView(checkpoint)
-	if err != nil {
+	if err != nil || observation.Index >= view.size {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond the checkpoint of size %d", observation.Index, view.size)
+	}
+	observation.Checkpoint = view.checkpoint
+	if observation.Proof, err = view.prove(view.size, observation.Index, observation.Index+1); err != nil {
 		return nil, err
 	}
-	if at.Index >= view.checkpoint.Size {
-		return nil, protocol.Errorf(protocol.CodeNotFound, "entry %d is beyond the checkpoint of size %d", at.Index, view.checkpoint.Size)
-	}
-	proof, err := view.prove(view.checkpoint.Size, at.Index, at.Index+1)
-	if err != nil {
-		return nil, err
-	}
-	return &protocol.Observation{Checkpoint: view.checkpoint, Index: at.Index, Entry: at.Entry, Proof: proof, Key: key, State: state}, nil
+	return &observation, nil
 }

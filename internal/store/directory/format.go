@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -84,7 +85,7 @@ type state struct {
 	hasValues bool
 	// base is the part of the log that a bootstrap skipped.
 	base protocol.Frontier
-	// suffix is the compact range from the log's size to the size of Checkpoint.
+	// suffix is the compact range from the log's size to the size of Proposal.
 	suffix []protocol.Hash
 	// recordsSize is a log size up to which the stored records reflect every write. The entries after it are never deleted.
 	recordsSize uint64
@@ -106,6 +107,13 @@ func (s *state) Code(c *wire.Codec) {
 	c.Uint(&s.FirstIndex)
 	s.Checkpoint.Code(c)
 	wire.Bytes(c, &s.Metadata, MaxMetadataBytes)
+	var proposal *protocol.Proposal // nil if Checkpoint implies it
+	if !c.Decoding() && s.Proposal != s.Checkpoint.AsProposal() {
+		proposal = &s.Proposal
+	}
+	if wire.Trailing(c, &proposal); c.Decoding() {
+		s.Proposal = *cmp.Or(proposal, new(s.Checkpoint.AsProposal()))
+	}
 }
 
 // storedValue is a value of at most MaxInlineValueBytes, or the length of one in the blob store.

@@ -135,6 +135,7 @@ func (l *Loader) Finish(anchor Anchor, metadata []byte) error {
 	frontier := next.base.Clone()
 	frontier.Append(leaf)
 	next.Head, next.StateRoot, next.FirstIndex, next.Checkpoint = frontier.Head(), last.StateRoot, size, anchor.Checkpoint
+	next.Proposal = anchor.Checkpoint.AsProposal()
 
 	hashes := newHashTree(store.database, keyspace, next.base)
 	hashes.openBase()

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,7 +16,7 @@ import (
 var (
 	// ErrWrongData means that a signature, proof, entry, record or value does not match what was signed.
 	ErrWrongData = errors.New("data does not match its checkpoint")
-	// ErrOtherBranch means that a validly signed checkpoint is not on one log with the stored entries.
+	// ErrOtherBranch means that a validly signed checkpoint or proposal is not on one log with the stored entries.
 	ErrOtherBranch = errors.New("checkpoint is on another branch of the log")
 )
 
@@ -25,9 +26,9 @@ var ErrMissingValue = errors.New("the page has neither the value of a write nor 
 // wrongData does not wrap cause, whose error code or ErrCorrupt would describe a local fault.
 func wrongData(cause error) error { return fmt.Errorf("%w: %s", ErrWrongData, cause.Error()) }
 
-// DecodedPage is an EntriesResponse with the part of its replay that needs no Store.
+// DecodedPage is a page with the part of its replay that needs no Store.
 type DecodedPage struct {
-	*protocol.EntriesResponse
+	*api.Page
 	// entries are those before the first that is malformed.
 	entries    []protocol.Entry
 	leafHashes []protocol.Hash
@@ -38,9 +39,9 @@ type DecodedPage struct {
 }
 
 // DecodePage decodes the entries of response, which is of log.
-func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedPage {
+func DecodePage(log *protocol.Log, response *api.Page) *DecodedPage {
 	count := len(response.Entries)
-	decoded := &DecodedPage{EntriesResponse: response, entries: make([]protocol.Entry, count), leafHashes: make([]protocol.Hash, count)}
+	decoded := &DecodedPage{Page: response, entries: make([]protocol.Entry, count), leafHashes: make([]protocol.Hash, count)}
 	writes, writeOffsets := make([]*protocol.Write, 0, count), make([]int, 0, count)
 	for offset, encoded := range response.Entries {
 		if wire.Decode(encoded, &decoded.entries[offset]) != nil {
@@ -65,12 +66,12 @@ func DecodePage(log *protocol.Log, response *protocol.EntriesResponse) *DecodedP
 }
 
 // StartSignatureCheck starts to check the signatures of many writes on every core, before their replay, and returns
-// a function that waits for that. It returns nil unless they are proven to be the entries from start of a checkpoint of log.
+// a function that waits for that. It returns nil unless they are proven to be the entries from start of a signed head of log.
 func (p *DecodedPage) StartSignatureCheck(log *protocol.Log, start uint64) (waitForCheck func()) {
-	if !p.hasManyWrites || log.VerifyCheckpoint(p.Checkpoint) != nil {
+	if !p.hasManyWrites || p.VerifySignature(log) != nil {
 		return nil
 	}
-	proven, err := p.Proof.Verify(p.Checkpoint.TreeHead)
+	proven, err := p.Proof.Verify(p.GetProposal().Head)
 	if err != nil {
 		return nil
 	}
@@ -99,7 +100,7 @@ func (p *DecodedPage) checkInclusion(frontier protocol.Frontier, proven protocol
 }
 
 // Trim returns what DecodePage would for suffix, which has the last entries of p, without checking their signatures again.
-func (p *DecodedPage) Trim(log *protocol.Log, suffix *protocol.EntriesResponse) *DecodedPage {
+func (p *DecodedPage) Trim(log *protocol.Log, suffix *api.Page) *DecodedPage {
 	skippedCount := len(p.Entries) - len(suffix.Entries)
 	if len(suffix.Entries) == 0 || p.countSigned() < skippedCount {
 		return DecodePage(log, suffix)
@@ -111,6 +112,8 @@ func (p *DecodedPage) Trim(log *protocol.Log, suffix *protocol.EntriesResponse) 
 type page struct {
 	*DecodedPage
 	start uint64
+	// checkpoint is the result of selectCheckpoint.
+	checkpoint protocol.Checkpoint
 	// nodes holds the proof's nodes.
 	nodes protocol.PartialTree
 	// missingValueErr is set if the last staged entry lacks its value. It is staged only so that it is evidence if it is invalid.
@@ -121,22 +124,30 @@ type page struct {
 // equal to Size, and with the values that the store needs. It checks every
 // signature, the transition rule and every state root. At the first invalid
 // entry it stores the entries before it and returns the evidence. A response
-// without entries changes nothing, but its checkpoint is still compared with the log.
+// without entries is passed to AddCheckpoint.
 func (s *Store) Replay(response *protocol.EntriesResponse, commit Commit) (*protocol.InvalidEntry, error) {
-	return s.ReplayDecoded(DecodePage(s.options.Log, response), commit)
+	return s.ReplayPage(&api.Page{EntriesResponse: *response}, commit)
+}
+
+// ReplayPage is Replay for a page that may be under a proposal.
+func (s *Store) ReplayPage(page *api.Page, commit Commit) (*protocol.InvalidEntry, error) {
+	return s.ReplayDecoded(DecodePage(s.options.Log, page), commit)
 }
 
 // ReplayDecoded is Replay for a page that was decoded for the store's log, possibly during the replay of earlier pages.
 func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *protocol.InvalidEntry, err error) {
-	if err := s.options.Log.VerifyCheckpoint(response.Checkpoint); err != nil {
+	if err := response.VerifySignature(s.options.Log); err != nil {
 		return nil, wrongData(err)
 	}
+	if head := response.GetProposal().Head; len(response.Entries) == 0 && head.Size <= s.Size() {
+		return nil, cmp.Or(s.checkPrefix(head), s.AddCheckpoint(response.Checkpoint))
+	}
 	err = s.runWriter(func(current *dataset) error {
-		if len(response.Entries) == 0 && response.Checkpoint.Size <= s.Size() {
-			return s.checkPrefix(response.Checkpoint.TreeHead)
-		}
 		verified, err := current.verifyPage(response)
 		if err != nil || len(response.Entries) == 0 {
+			return err
+		}
+		if verified.checkpoint, err = s.selectCheckpoint(current, verified); err != nil {
 			return err
 		}
 		if response.hasManyWrites {
@@ -172,7 +183,7 @@ func (s *Store) checkPrefix(head protocol.TreeHead) error {
 func (d *dataset) verifyPage(response *DecodedPage) (*page, error) {
 	local := d.state.Load()
 	start := local.Head.Size
-	proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
+	proven, err := response.Proof.Verify(response.GetProposal().Head)
 	if err != nil {
 		return nil, wrongData(err)
 	}
@@ -269,11 +280,15 @@ func (a *appender) replayPage(page *page, sync bool) error {
 	if len(a.entries) < len(page.Entries) {
 		page.nodes.AddLeaves(page.start, page.leafHashes...)
 	}
-	suffix, err := readSuffix(page.nodes, a.getNextIndex(), page.Checkpoint.Size)
+	proposal := page.GetProposal()
+	if page.checkpoint.Size > a.getNextIndex() {
+		proposal = page.checkpoint.AsProposal()
+	}
+	suffix, err := readSuffix(page.nodes, a.getNextIndex(), proposal.Head.Size)
 	if err != nil {
 		panic(err) // verifyPage found a cut at the end of the entries.
 	}
-	a.next.Checkpoint, a.next.suffix = page.Checkpoint, suffix
+	a.next.Checkpoint, a.next.Proposal, a.next.suffix = page.checkpoint, proposal, suffix
 	return a.commit(func() []protocol.Hash { return page.leafHashes[:len(a.entries)] }, sync)
 }
 
@@ -292,8 +307,8 @@ func readSuffix(nodes protocol.PartialTree, logSize, checkpointSize uint64) (suf
 // buildInvalidEntry returns the evidence against the entry of page that follows the log.
 func (s *Store) buildInvalidEntry(current *dataset, page *page) (*protocol.InvalidEntry, error) {
 	index := s.Size()
-	invalid := &protocol.InvalidEntry{Checkpoint: page.Checkpoint, Index: index, Entry: page.Entries[index-page.start]}
-	cuts := protocol.NormalizeCuts(page.Checkpoint.Size, max(index, 1)-1, index, index+1)
+	invalid := protocol.NewInvalidEntry(page.GetProposal(), index, page.Entries[index-page.start])
+	cuts := protocol.NormalizeCuts(invalid.Checkpoint.Size, max(index, 1)-1, index, index+1)
 	var err error
 	if invalid.Proof, err = protocol.ProveRanges(cuts, current.extendReader(index, page.nodes)); err != nil {
 		return nil, err

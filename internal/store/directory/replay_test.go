@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -29,7 +30,11 @@ func TestReplayThroughIncompletePeer(t *testing.T) {
 	f.checkRecords(mirror)
 	f.checkRecords(reopenStore(t, aggregator))
 	for _, key := range []string{"acme/0", "absent"} {
-		observation, err := mirror.ObserveState(key)
+		state, err := mirror.ReadState(key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		observation, err := mirror.ProveObservation(state, protocol.Checkpoint{})
 		testutil.RequireNoError(t, err)
 		_, err = testLog.VerifyObservation(observation)
 		testutil.RequireNoError(t, err)
@@ -80,10 +85,10 @@ func TestReplayConvictsForgedSignatureAlone(t *testing.T) {
 		}
 		writes[test.forgedOffset].Write.Signature[40] ^= 1
 		f.sequence(writes...)
-		decoded := DecodePage(testLog, fetchPage(t, f.store, follower))
+		decoded := DecodePage(testLog, &api.Page{EntriesResponse: *fetchPage(t, f.store, follower)})
 		_, err := follower.Replay(signPage(t, f.encodeEntries(), 0, 2), Commit{})
 		testutil.RequireNoError(t, err)
-		invalid, err := follower.ReplayDecoded(decoded.Trim(testLog, fetchPage(t, f.store, follower)), Commit{})
+		invalid, err := follower.ReplayDecoded(decoded.Trim(testLog, &api.Page{EntriesResponse: *fetchPage(t, f.store, follower)}), Commit{})
 		status := reopenStore(t, follower).GetStatus()
 		if err != nil || invalid == nil || invalid.Index != expectedIndex || status.Head.Size != expectedIndex {
 			t.Errorf("%+v: Replay returned %+v, %v at size %d; expected evidence against entry %d", test, invalid, err, status.Head.Size, expectedIndex)
@@ -106,7 +111,7 @@ func TestOnlyAProvenPageStartsItsSignatureCheck(t *testing.T) {
 	} {
 		response := signPage(t, f.encodeEntries(), start, len(f.entries))
 		change(response)
-		if isStarted := DecodePage(testLog, response).StartSignatureCheck(testLog, uint64(start)) != nil; isStarted != (name == "nothing") {
+		if isStarted := DecodePage(testLog, &api.Page{EntriesResponse: *response}).StartSignatureCheck(testLog, uint64(start)) != nil; isStarted != (name == "nothing") {
 			t.Errorf("after a change of %s, the check has isStarted=%t", name, isStarted)
 		}
 	}

@@ -71,8 +71,10 @@ type Status struct {
 	FirstHashIndex uint64
 	KeyCount       uint64
 	Usage
-	// Checkpoint is the latest one under which Replay or a Loader stored entries,
+	// Proposal is the latest signed head under which Replay or a Loader stored entries,
 	// or zero. It is larger than Head if entries under it are missing or invalid.
+	Proposal protocol.Proposal
+	// Checkpoint is the latest one of a replayed log: zero, a prefix of Head, or the head of Proposal.
 	Checkpoint protocol.Checkpoint
 	// Metadata is the latest Commit.Metadata. Callers must not modify it.
 	Metadata []byte

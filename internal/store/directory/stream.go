@@ -1,12 +1,18 @@
 package directory
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
-// BuildStreamPage returns a page of the entries from start, which is below the size of checkpoint, with their
+// BuildStreamPage returns a page of the entries from start, which is below the size of proposal, with their
 // inline values if withValues is set. Any other value is left empty, so the page never waits for the blob store.
-func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, withValues bool) (*protocol.EntriesResponse, error) {
-	page, byteCount := &protocol.EntriesResponse{Checkpoint: checkpoint}, 0
-	err := s.current.Load().scanEntries(start, min(checkpoint.Size, start+protocol.MaxPageItems), func(_ uint64, stored *storedEntry) error {
+func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, proposal protocol.Proposal, withValues bool) (*api.Page, error) {
+	page, byteCount := &api.Page{EntriesResponse: protocol.EntriesResponse{Checkpoint: checkpoint}}, 0
+	if proposal.Head != checkpoint.TreeHead {
+		page.Proposal = &proposal
+	}
+	err := s.current.Load().scanEntries(start, min(proposal.Head.Size, start+protocol.MaxPageItems), func(_ uint64, stored *storedEntry) error {
 		var value []byte
 		if withValues {
 			value = stored.value.inline
@@ -18,7 +24,7 @@ func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, wi
 		return nil
 	})
 	if err == nil {
-		page.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(checkpoint.Size, start, start+uint64(len(page.Entries))), s.ReadNode)
+		page.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(proposal.Head.Size, start, start+uint64(len(page.Entries))), s.ReadNode)
 	}
 	if err != nil {
 		return nil, err

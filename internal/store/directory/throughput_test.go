@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -311,7 +312,7 @@ func (c writeCase) streamPages(b *testing.B, store *directory.Store, pages [][]b
 		start := time.Now()
 		for index, encoded := range pages {
 			arrivals <- c.waitForTick(start, index)
-			page, pageStart := new(protocol.EntriesResponse), firstIndex+uint64(index)*pageEntries
+			page, pageStart := new(api.Page), firstIndex+uint64(index)*pageEntries
 			if err := wire.DecodeShared(encoded, page); err != nil {
 				b.Error(err)
 			}

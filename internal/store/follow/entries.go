@@ -15,7 +15,7 @@ import (
 // receivedPage is an unverified page of entries.
 type receivedPage struct {
 	start    uint64
-	response protocol.EntriesResponse
+	response api.Page
 	// decoded is set by decodeEntries, and waitForCheck if that has started to check the signatures.
 	decoded      *directory.DecodedPage
 	waitForCheck func()
@@ -27,8 +27,8 @@ type receivedPage struct {
 
 // fetchPage asks for the inline values if this node needs values, and for the larger ones too with withAllValues.
 func (f *Follower) fetchPage(source Source, start uint64, withAllValues bool) *receivedPage {
-	page, request := &receivedPage{start: start}, &protocol.EntriesRequest{Start: start, WithValues: withAllValues, WithInlineValues: f.auditor.GetProgress().NeedsValues}
-	page.err = source(protocol.RouteEntries, request, &page.response)
+	page, request := &receivedPage{start: start}, protocol.EntriesRequest{Start: start, WithValues: withAllValues, WithInlineValues: f.auditor.GetProgress().NeedsValues}
+	page.err = source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: request, AcceptsProposal: true}, &page.response)
 	page.response.Values = page.response.Values[:min(len(page.response.Values), len(page.response.Entries))]
 	for offset, value := range page.response.Values {
 		if len(value) <= api.MaxCertificateBytes {
@@ -49,7 +49,7 @@ func (p *receivedPage) decodeEntries(log *protocol.Log) {
 func (p *receivedPage) getEnd() uint64 { return p.start + uint64(len(p.response.Entries)) }
 
 func (p *receivedPage) measure() (byteCount int, isFull bool) {
-	return MeasurePage(p.start, &p.response, len(p.response.Entries))
+	return measureEntries(p.start, &p.response.EntriesResponse, len(p.response.Entries), p.response.GetProposal().Head.Size)
 }
 
 func (f *Follower) getEntryDemand() Demand {
@@ -139,18 +139,33 @@ func (f *Follower) replayPage(page *receivedPage) error {
 	case invalid != nil:
 		f.auditor.OnInvalidEntry(invalid)
 		return SourceErrorf("entry %d is invalid", invalid.Index)
-	case errors.Is(err, directory.ErrOtherBranch):
+	case errors.Is(err, directory.ErrOtherBranch) && response.Proposal == nil:
 		f.auditor.OnUnmatchedCheckpoint(response.Checkpoint, &response.Proof)
-	case err == nil && len(page.response.Entries) == 0 && response.Checkpoint.Size > f.store.Size():
+	case errors.Is(err, directory.ErrOtherBranch) && response.Checkpoint.Size > 0, // A conflict with a proposal proves nothing.
+		err == nil && len(page.response.Entries) == 0 && response.Checkpoint.Size > f.store.Size():
 		f.auditor.OnUnmatchedCheckpoint(response.Checkpoint, nil)
+	case err == nil:
+		return f.addCheckpoint(response.Checkpoint)
+	}
+	return err
+}
+
+// addCheckpoint stores an unverified checkpoint that the log contains, and gives the auditor one that conflicts.
+func (f *Follower) addCheckpoint(checkpoint protocol.Checkpoint) error {
+	previous := f.store.GetStatus().Checkpoint
+	err := f.store.AddCheckpoint(checkpoint)
+	if errors.Is(err, directory.ErrOtherBranch) {
+		f.auditor.OnUnmatchedCheckpoint(checkpoint, nil)
+	} else if f.store.GetStatus().Checkpoint != previous {
+		f.auditor.OnGrowth()
 	}
 	return err
 }
 
 // appendPage syncs before the entries become visible, because a matched view is stored nowhere else.
 // It returns the response that it compared with the log.
-func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesResponse, invalid *protocol.InvalidEntry, err error) {
-	if err := f.log.VerifyCheckpoint(page.response.Checkpoint); err != nil {
+func (f *Follower) appendPage(page *receivedPage) (response *api.Page, invalid *protocol.InvalidEntry, err error) {
+	if err := page.response.VerifySignature(f.log); err != nil {
 		return nil, nil, SourceError{err}
 	}
 	f.replayMutex.Lock()
@@ -158,7 +173,7 @@ func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesRes
 	defer f.appendSpeed.startPage(len(page.response.Entries))()
 	response, decoded := &page.response, page.decoded
 	if size := f.store.Size(); page.start < size {
-		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.Checkpoint.Size > size) {
+		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.GetProposal().Head.Size > size) {
 			return response, nil, err
 		}
 		if decoded != nil {
@@ -166,7 +181,7 @@ func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesRes
 		}
 	}
 	if decoded == nil {
-		invalid, err = f.store.Replay(response, directory.Commit{Sync: true})
+		invalid, err = f.store.ReplayPage(response, directory.Commit{Sync: true})
 	} else {
 		invalid, err = f.store.ReplayDecoded(decoded, directory.Commit{Sync: true})
 	}
@@ -174,12 +189,13 @@ func (f *Follower) appendPage(page *receivedPage) (response *protocol.EntriesRes
 }
 
 // trimPage verifies page and returns it without the entries below size, which the log already has.
-func (f *Follower) trimPage(page *receivedPage, size uint64) (*protocol.EntriesResponse, error) {
-	empty := &protocol.EntriesResponse{Checkpoint: page.response.Checkpoint, Proof: page.response.Proof}
+func (f *Follower) trimPage(page *receivedPage, size uint64) (*api.Page, error) {
+	empty := new(page.response)
+	empty.Entries, empty.Values = nil, nil
 	if len(page.response.Entries) == 0 {
 		return empty, nil
 	}
-	proven, err := NewPage(page.start, page.response)
+	proven, err := NewProposedPage(page.start, page.response)
 	if err != nil {
 		return nil, SourceError{err}
 	}
@@ -187,7 +203,7 @@ func (f *Follower) trimPage(page *receivedPage, size uint64) (*protocol.EntriesR
 		if proven, err = proven.Slice(size, proven.End.Size); err != nil {
 			return nil, SourceError{err}
 		}
-		return &proven.EntriesResponse, nil
+		return &proven.Page, nil
 	}
 	local, err := f.store.HeadAt(proven.End.Size)
 	if protocol.HasCode(err, protocol.CodePruned) {

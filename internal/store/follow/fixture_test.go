@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -110,6 +111,8 @@ func answerFromStore(store *directory.Store, checkpoint protocol.Checkpoint, req
 	switch request := request.(type) {
 	case *protocol.EntriesRequest:
 		return store.AnswerEntries(request, checkpoint)
+	case *api.PageRequest:
+		return store.AnswerPage(request, checkpoint, protocol.Proposal{})
 	case *protocol.RecordsRequest:
 		return store.AnswerRecords(request)
 	}

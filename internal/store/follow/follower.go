@@ -49,7 +49,7 @@ type Auditor interface {
 	WaitForTrustedHead(ctx context.Context, size uint64) (protocol.TreeHead, error)
 	// BeforeReplace is that of Listing.
 	BeforeReplace() error
-	// OnGrowth follows each durable change of the log's size.
+	// OnGrowth follows each durable change of the log's size or checkpoint.
 	OnGrowth()
 	OnInvalidEntry(evidence *protocol.InvalidEntry)
 	// OnUnmatchedCheckpoint receives an unverified checkpoint that the log does not contain. proof is nil unless it is on another branch.
@@ -74,6 +74,8 @@ type Follower struct {
 	size wait.Value[uint64]
 
 	pushedEntries pageQueue
+	// pushedCheckpoint is that of the latest pushed page without entries, until it is stored.
+	pushedCheckpoint atomic.Pointer[protocol.Checkpoint]
 	// pushed wakes replayPushed.
 	pushed chan struct{}
 	// takenEnd follows the last pushed page that is being replayed, or is 0.

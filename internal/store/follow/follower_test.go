@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -92,8 +93,8 @@ func TestWithheldValueStopsTheReplay(t *testing.T) {
 	isWithholding.Store(true)
 	h := p.startHolder(func(ctx context.Context, request wire.Message) (wire.Message, error) {
 		answer, err := p.answerRequest(ctx, request)
-		if entries, isEntries := request.(*protocol.EntriesRequest); isEntries && isWithholding.Load() && err == nil {
-			answer.(*protocol.EntriesResponse).Values[withheldIndex-entries.Start] = []byte("forged")
+		if entries, isEntries := request.(*api.PageRequest); isEntries && isWithholding.Load() && err == nil {
+			answer.(*api.Page).Values[withheldIndex-entries.Start] = []byte("forged")
 			forgeryCount.Add(1)
 		}
 		return answer, err
@@ -149,7 +150,7 @@ func TestPushedPagesAreReplayedThroughOverlapsAndGaps(t *testing.T) {
 		if edit != nil {
 			edit(page)
 		}
-		h.Push(start, page)
+		h.Push(start, &api.Page{EntriesResponse: *page})
 	}
 	for round := range uint64(60) {
 		start := p.store.Size()
@@ -215,7 +216,7 @@ func BenchmarkPush(b *testing.B) {
 	}
 	b.ResetTimer()
 	for _, page := range pages {
-		h.Push(h.store.Size(), page)
+		h.Push(h.store.Size(), &api.Page{EntriesResponse: *page})
 		_, err := h.size.Until(b.Context(), func(size uint64) bool { return size == page.Checkpoint.Size })
 		testutil.RequireNoError(b, err)
 	}

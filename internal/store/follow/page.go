@@ -3,13 +3,14 @@ package follow
 import (
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// Page is consecutive entries that are proven to be under a checkpoint. Whether they are valid or saved is not known.
+// Page is consecutive entries that are proven to be under a signed head. Whether they are valid or saved is not known.
 type Page struct {
-	protocol.EntriesResponse
+	api.Page
 	// Start and End are the log before and after the entries.
 	Start, End protocol.TreeHead
 	nodes      protocol.PartialTree
@@ -17,11 +18,16 @@ type Page struct {
 
 // NewPage verifies the proof of response, whose first entry has index start.
 func NewPage(start uint64, response protocol.EntriesResponse) (*Page, error) {
-	proven, err := response.Proof.Verify(response.Checkpoint.TreeHead)
+	return NewProposedPage(start, api.Page{EntriesResponse: response})
+}
+
+// NewProposedPage is NewPage for a response that may be under a proposal.
+func NewProposedPage(start uint64, response api.Page) (*Page, error) {
+	proven, err := response.Proof.Verify(response.GetProposal().Head)
 	if err != nil {
 		return nil, err
 	}
-	page := &Page{EntriesResponse: response, nodes: protocol.PartialTree{}}
+	page := &Page{Page: response, nodes: protocol.PartialTree{}}
 	page.nodes.AddProof(proven)
 	frontier, err := readFrontier(page.nodes, start)
 	if err != nil {
@@ -59,15 +65,15 @@ func (p *Page) Slice(start, end uint64) (*Page, error) {
 		return p, nil
 	}
 	first, last := start-p.Start.Size, end-p.Start.Size
-	response := protocol.EntriesResponse{Checkpoint: p.Checkpoint, Entries: p.Entries[first:last]}
+	response := api.Page{EntriesResponse: protocol.EntriesResponse{Checkpoint: p.Checkpoint, Entries: p.Entries[first:last]}, Proposal: p.Proposal}
 	if len(p.Values) == len(p.Entries) {
 		response.Values = p.Values[first:last]
 	}
 	var err error
-	if response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(p.Checkpoint.Size, start, end), p.nodes.ReadNode); err != nil {
+	if response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(p.GetProposal().Head.Size, start, end), p.nodes.ReadNode); err != nil {
 		return nil, err
 	}
-	return NewPage(start, response)
+	return NewProposedPage(start, response)
 }
 
 // CountValidValues returns how many leading entries have the value that their write signs.
@@ -111,10 +117,14 @@ const (
 
 // MeasurePage returns the arguments of Attempt.Report for the first entryCount entries of page, which starts at index start.
 func MeasurePage(start uint64, page *protocol.EntriesResponse, entryCount int) (byteCount int, isFull bool) {
+	return measureEntries(start, page, entryCount, page.Checkpoint.Size)
+}
+
+func measureEntries(start uint64, page *protocol.EntriesResponse, entryCount int, signedSize uint64) (byteCount int, isFull bool) {
 	for offset, entry := range page.Entries[:entryCount] {
 		if byteCount += len(entry); offset < len(page.Values) {
 			byteCount += len(page.Values[offset])
 		}
 	}
-	return byteCount, (entryCount >= fullPageEntries || byteCount >= fullPageBytes) && start+uint64(entryCount) < page.Checkpoint.Size
+	return byteCount, (entryCount >= fullPageEntries || byteCount >= fullPageBytes) && start+uint64(entryCount) < signedSize
 }

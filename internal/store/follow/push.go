@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -69,31 +70,39 @@ func (q *pageQueue) findPage(matches func(*receivedPage) bool) *receivedPage {
 
 // Push takes an unverified page that a server has streamed, and never blocks. Its first entry has index start.
 // Pages may overlap. After a gap, or a value that a page omits, the Follower fetches what is missing.
-func (f *Follower) Push(start uint64, response *protocol.EntriesResponse) {
+func (f *Follower) Push(start uint64, response *api.Page) {
 	f.authenticatedPushTime.Store(new(time.Now()))
 	f.queuePage(start, response)
 }
 
 // PushAnonymous is Push for a caller that may be anyone. So that such pages cannot displace a server's, they count only
 // while Push is not called, and only if they are proven to hold signed entries that neither the log nor a queued page has.
-func (f *Follower) PushAnonymous(start uint64, response *protocol.EntriesResponse) {
+func (f *Follower) PushAnonymous(start uint64, response *api.Page) {
 	if pushTime := f.authenticatedPushTime.Load(); pushTime != nil && time.Since(*pushTime) < streamTimeout {
 		return
 	}
+	if len(response.Entries) == 0 {
+		if response.Checkpoint.Size > f.store.GetStatus().Checkpoint.Size && f.log.VerifyCheckpoint(response.Checkpoint) == nil {
+			f.queuePage(start, response)
+		}
+		return
+	}
 	end := start + uint64(len(response.Entries))
-	if end != response.Checkpoint.Size || end <= f.store.Size() || f.pushedEntries.findPage(func(page *receivedPage) bool { return page.getEnd() >= end }) != nil {
+	if end != response.GetProposal().Head.Size || end <= f.store.Size() || f.pushedEntries.findPage(func(page *receivedPage) bool { return page.getEnd() >= end }) != nil {
 		return
 	}
-	if f.log.VerifyCheckpoint(response.Checkpoint) != nil {
+	if response.VerifySignature(f.log) != nil {
 		return
 	}
-	if _, err := NewPage(start, *response); err == nil {
+	if _, err := NewProposedPage(start, *response); err == nil {
 		f.queuePage(start, response)
 	}
 }
 
-func (f *Follower) queuePage(start uint64, response *protocol.EntriesResponse) {
+func (f *Follower) queuePage(start uint64, response *api.Page) {
 	if len(response.Entries) == 0 {
+		f.pushedCheckpoint.Store(new(response.Checkpoint))
+		wait.Notify(f.pushed)
 		return
 	}
 	page := &receivedPage{start: start, response: *response}
@@ -112,6 +121,9 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 		wasIdle := f.takenEnd.Load() == 0
 		pages, end, entryCount := f.takeConsecutivePages()
 		if len(pages) == 0 {
+			if err := f.addPushedCheckpoint(); err != nil {
+				return errors.Join(err, appends.Wait())
+			}
 			select {
 			case <-f.pushed:
 			case <-grown:
@@ -132,6 +144,16 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 		}
 	}
 	return appends.Wait()
+}
+
+// addPushedCheckpoint returns only a local fault.
+func (f *Follower) addPushedCheckpoint() error {
+	if checkpoint := f.pushedCheckpoint.Swap(nil); checkpoint != nil {
+		if err := f.addCheckpoint(*checkpoint); !IsSourceError(err) {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendPushed replays the result of takeConsecutivePages. It returns only a local fault.
@@ -190,13 +212,14 @@ func (f *Follower) takeConsecutivePages() (pages []*receivedPage, end uint64, en
 	return pages, end, entryCount
 }
 
-// joinPages returns the entries of pages under the checkpoint of the last one, or nil unless there are several that are adjacent on one log.
+// joinPages returns the entries of pages under the signed head of the last one, or nil unless there are several that are adjacent on one log.
 func joinPages(pages []*receivedPage) *receivedPage {
 	if len(pages) < 2 {
 		return nil
 	}
 	first, last := pages[0], pages[len(pages)-1]
-	joined, nodes := &receivedPage{start: first.start, response: protocol.EntriesResponse{Checkpoint: last.response.Checkpoint}}, protocol.PartialTree{}
+	joined, nodes := &receivedPage{start: first.start}, protocol.PartialTree{}
+	joined.response.Checkpoint, joined.response.Proposal = last.response.Checkpoint, last.response.Proposal
 	for _, page := range pages {
 		if page.start != joined.getEnd() || len(page.response.Values) != len(page.response.Entries) {
 			return nil
@@ -207,13 +230,13 @@ func joinPages(pages []*receivedPage) *receivedPage {
 		}
 		joined.response.Values = append(joined.response.Values, page.response.Values...)
 	}
-	proven, err := first.response.Proof.Verify(first.response.Checkpoint.TreeHead)
-	if err != nil || joined.getEnd() != last.response.Checkpoint.Size {
+	proven, err := first.response.Proof.Verify(first.response.GetProposal().Head)
+	if err != nil || joined.getEnd() != last.response.GetProposal().Head.Size {
 		return nil
 	}
 	nodes.AddProof(proven)
 	if joined.response.Proof, err = protocol.ProveRanges(protocol.NormalizeCuts(joined.getEnd(), joined.start), nodes.ReadNode); err == nil {
-		_, err = joined.response.Proof.Verify(joined.response.Checkpoint.TreeHead)
+		_, err = joined.response.Proof.Verify(joined.response.GetProposal().Head)
 	}
 	if err != nil {
 		return nil

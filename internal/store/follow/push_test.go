@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -30,7 +31,7 @@ func TestAnonymousPushQueuesEachSignedPageOnce(t *testing.T) {
 		page, err := p.store.AnswerEntries(&protocol.EntriesRequest{WithValues: true}, p.checkpoint.Load())
 		testutil.RequireNoError(t, err)
 		test.edit(page)
-		if h.PushAnonymous(0, page); len(h.pushedEntries.pages) != test.expectedCount {
+		if h.PushAnonymous(0, &api.Page{EntriesResponse: *page}); len(h.pushedEntries.pages) != test.expectedCount {
 			t.Fatalf("%d pages are queued after the %s; expected %d", len(h.pushedEntries.pages), test.name, test.expectedCount)
 		}
 	}
@@ -42,7 +43,7 @@ func TestStreamOfSmallLargeRepeatedAndForgedPages(t *testing.T) {
 	p := newProvider(t)
 	h := p.startHolder(refuseRequest)
 	pushFrom := func(start uint64, isForged bool) {
-		page, err := p.store.BuildStreamPage(start, p.checkpoint.Load(), true)
+		page, err := p.store.BuildStreamPage(start, p.checkpoint.Load(), new(p.checkpoint.Load()).AsProposal(), true)
 		if testutil.RequireNoError(t, err); isForged {
 			page.Entries[0] = []byte("forged")
 		}

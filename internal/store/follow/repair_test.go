@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -131,7 +132,7 @@ func TestCertifiedValueIsFetchedAfterItsEntry(t *testing.T) {
 	page, err := p.store.AnswerEntries(&protocol.EntriesRequest{WithInlineValues: true}, p.checkpoint.Load())
 	testutil.RequireNoError(t, err)
 	page.Values[1] = []byte("40000")
-	h.Push(0, page)
+	h.Push(0, &api.Page{EntriesResponse: *page})
 	h.waitForEntries()
 	for range 2 {
 		inventory := h.store.GetInventory()
