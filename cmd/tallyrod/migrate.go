@@ -108,8 +108,8 @@ func explainMigrationError(err error, withoutAggregators bool) error {
 
 func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {
 	counts := summary.WriteCounts
-	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d deleted for a missing value, %d deleted for a conflict. %s lists them.",
-		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
+	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d unconfirmed and dropped, %d deleted for a missing value, %d deleted for a conflict. %s lists them.",
+		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeDropped], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
 		filepath.Join(successor.Directory, migration.LaterWritesFileName))}
 	state := "registered"
 	if !isRegistered {

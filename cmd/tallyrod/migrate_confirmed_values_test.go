@@ -115,11 +115,11 @@ func TestLongMigrationLosesNoConfirmedValue(t *testing.T) {
 func (c *ownerCluster) expectMigratedValues(records map[string]protocol.Write) {
 	c.describeSuccessor()
 	var summary struct {
-		migration.Summary
-		Nodes []nodeSummary
+		Migration migration.Summary
+		Nodes     []nodeSummary
 	}
 	c.expectNoError(json.Unmarshal([]byte(c.runCommand(migrateArguments)), &summary))
-	store, err := mirror.OpenStore(c.TempDir(), protocol.NewLog(summary.Descriptor, nil))
+	store, err := mirror.OpenStore(c.TempDir(), protocol.NewLog(summary.Migration.Descriptor, nil))
 	c.expectNoError(err)
 	defer func() { c.expectNoError(store.Close()) }()
 	c.expectNoError(store.LoadInitialState(c.getPath(filepath.Join(filepath.Dir(summary.Nodes[0].ConfigFile), "initial-state.bin"))))

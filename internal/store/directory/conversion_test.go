@@ -18,7 +18,7 @@ import (
 
 // The first release reads only Pebble, and accepts a state that starts with version 1.
 func TestFirstReleaseRefusesAStoreOnceItsConversionHasCommitted(t *testing.T) {
-	disk := extractReleasedStore(t)
+	disk := extractArchive(t, "testdata/released-store.zip")
 	var mutex sync.Mutex
 	var images []*crashdisk.Disk
 	options := makeOptions()

@@ -25,12 +25,12 @@ func (f *fixture) appendReleasedHistory() {
 	}
 }
 
-func extractReleasedStore(t *testing.T) *crashdisk.Disk {
-	archive, err := zip.OpenReader("testdata/released-store.zip")
+func extractArchive(t *testing.T, archivePath string) *crashdisk.Disk {
+	archive, err := zip.OpenReader(archivePath)
 	testutil.RequireNoError(t, err)
 	defer archive.Close()
 	disk := crashdisk.New()
-	testutil.RequireNoError(t, fs.WalkDir(archive, "store", func(name string, entry fs.DirEntry, err error) error {
+	testutil.RequireNoError(t, fs.WalkDir(archive, ".", func(name string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
 			return errors.Join(err, disk.MkdirAll(name, 0o700), durable.SyncDirectory(disk.OpenDir, path.Dir(name)))
 		}
@@ -47,7 +47,7 @@ func extractReleasedStore(t *testing.T) *crashdisk.Disk {
 func TestReleasedStoreSurvivesPowerLossDuringItsUpgrade(t *testing.T) {
 	f := newFixture(t, 60)
 	f.appendReleasedHistory()
-	recorder := &crashRecorder{disk: extractReleasedStore(t), period: 1, random: rand.New(rand.NewPCG(60, 1))}
+	recorder := &crashRecorder{disk: extractArchive(t, "testdata/released-store.zip"), period: 1, random: rand.New(rand.NewPCG(60, 1))}
 	recorder.syncedSize.Store(f.store.Size())
 	options := makeOptions()
 	options.FileSystem = errorfs.Wrap(recorder.disk, errorfs.InjectorFunc(recorder.recordImage))
