@@ -103,6 +103,7 @@ func (w *world) tickStaging() {
 		return
 	}
 	w.checkLargeValues()
+	w.checkCosignedValues()
 	if a := drawElement(w.random, w.aggregators...); a.isRunning && !w.faults.hasEnded && w.drawChance(0.05) {
 		w.misuseStaging(a)
 	}
