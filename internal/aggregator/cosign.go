@@ -91,7 +91,7 @@ func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool
 }
 
 func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
-	response := api.CosignResponse{ReplayedSize: a.log.Size(), ValuesSize: a.log.Size(), Cosignature: state.cosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
+	response := api.CosignResponse{ReplayedSize: a.log.Size(), Cosignature: state.cosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
 	if waiter.withEvidence {
 		response.Evidence = state.evidence
 	}

@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -107,8 +108,9 @@ func (d *valueDownload) fetchEntries(source *mirror.PacedSource) error {
 		if d.findMissing(writes[position].Key) == nil {
 			continue
 		}
-		var page protocol.EntriesResponse
-		switch err := source.Source(protocol.RouteEntries, &protocol.EntriesRequest{Start: *writes[position].Index, WithValues: true}, &page); {
+		var page api.Page
+		request := &api.PageRequest{EntriesRequest: protocol.EntriesRequest{Start: *writes[position].Index, WithValues: true}, AcceptsProposal: true}
+		switch err := source.Source(protocol.RouteEntries, request, &page); {
 		case errors.Is(err, context.DeadlineExceeded):
 			return err
 		case protocol.HasCode(err, protocol.CodePruned): // fetchRecords covers the writes that this search skips.
@@ -116,7 +118,7 @@ func (d *valueDownload) fetchEntries(source *mirror.PacedSource) error {
 		case len(page.Entries) == 0 && !d.lacksFirstValue(source, err):
 			return nil
 		}
-		if err := d.storeValues(source, mirror.ListValues(&page)); err != nil {
+		if err := d.storeValues(source, mirror.ListValues(&page.EntriesResponse)); err != nil {
 			return err
 		}
 	}

@@ -33,9 +33,8 @@ type confirmer struct {
 	pushes     *queue.Queue[cosigning.Push]
 	checkpoint atomic.Pointer[protocol.Checkpoint]
 
-	mutex      sync.Mutex
-	core       *cosigningCore
-	valueHolds valueHolds
+	mutex sync.Mutex
+	core  *cosigningCore
 }
 
 func newConfirmer(r *replica) *confirmer {
@@ -77,7 +76,7 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	if checkpoint := f.core.GetStatus().Checkpoint; checkpoint != f.getCheckpoint() {
 		f.checkpoint.Store(new(checkpoint))
 	}
-	effects, dueHolds := f.core.TakeEffects(), f.valueHolds.takeDue(f.core.GetStatus(), now)
+	effects := f.core.TakeEffects()
 	for _, push := range effects.Pushes {
 		f.pushes.Add(push)
 	}
@@ -92,9 +91,6 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	}
 	for _, release := range effects.Releases {
 		release.Held(release.Checkpoint, release.Cosignatures)
-	}
-	for _, hold := range dueHolds {
-		hold.respond()
 	}
 }
 
@@ -143,13 +139,11 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 
 // encodeRequests returns one request for each page of push. Only the last waits for a cosignature.
 func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
-	// Four more copies of each value could fill the uplink. The aggregators then fetch them from the other replicas.
-	withValues := f.replica.cluster.GetStatus().Leader == f.replica.key && !f.replica.sequencer.getStatus().IsUplinkBusy
 	for start, size := push.Start, push.Proposal.Head.Size; ; {
 		request := api.CosignRequest{Start: start, WithEvidence: push.WithEvidence}
 		if start < size {
 			// Without the page, as after a snapshot, the aggregator fetches the entries from another replica.
-			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint, push.Proposal, withValues); request.Page != nil {
+			if request.Page, _ = f.replica.store.BuildStreamPage(start, push.Checkpoint, push.Proposal); request.Page != nil {
 				start += uint64(len(request.Page.Entries))
 			}
 		} else if push.Checkpoint.Size > 0 {

@@ -23,8 +23,8 @@ const (
 type announcement struct {
 	sender protocol.PublicKey
 	// isPartitioned says that fewer than 2f+1 aggregators answer the sender.
-	isPartitioned                        bool
-	agreedSize, replayedSize, valuesSize uint64
+	isPartitioned            bool
+	agreedSize, replayedSize uint64
 	// hasEvidence says that the sender knows of valid evidence against the log.
 	hasEvidence bool
 	// quorum is the latest, or empty.
@@ -38,7 +38,6 @@ func (a *announcement) Code(c *wire.Codec) {
 	c.Bool(&a.hasEvidence)
 	c.Uint(&a.agreedSize)
 	c.Uint(&a.replayedSize)
-	c.Uint(&a.valuesSize)
 	wire.List(c, (*[]protocol.Cosignature)(&a.quorum), protocol.MaxGroupSize)
 }
 
@@ -75,7 +74,7 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned()) {
 		logSize := c.config.Log.Size()
 		c.failover.reachableExpiry = now + announcementLifetime
-		c.status.ReplayedSize, c.status.ValuesSize = min(received.replayedSize, logSize), min(received.valuesSize, logSize)
+		c.status.ReplayedSize = min(received.replayedSize, logSize)
 	}
 	c.early.hasEvidence = c.early.hasEvidence || received.hasEvidence
 	if len(received.quorum) > 0 {
@@ -87,7 +86,7 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 func (c *Core[Held]) sendAnnouncement() {
 	next := announcement{
 		sender: c.config.Key, isPartitioned: c.isPartitioned(), hasEvidence: c.early.hasEvidence,
-		agreedSize: c.head.Size, replayedSize: c.status.ReplayedSize, valuesSize: c.status.ValuesSize,
+		agreedSize: c.head.Size, replayedSize: c.status.ReplayedSize,
 	}
 	if len(c.quorums) > 0 {
 		next.quorum = c.quorums[len(c.quorums)-1]

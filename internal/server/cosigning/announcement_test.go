@@ -18,7 +18,7 @@ func (s *testSystem) requireStreamer(index int) {
 			s.Errorf("replica %d pushed %d entries; expected replica %d to stream", sender, count, index)
 		}
 	}
-	if status := s.leader.GetStatus(); !status.HasQuorum || status.ReplayedSize != status.ConfirmedSize || status.ValuesSize != status.ConfirmedSize {
+	if status := s.leader.GetStatus(); !status.HasQuorum || status.ReplayedSize != status.ConfirmedSize {
 		s.Errorf("the leader's status is %+v; expected the aggregators' progress", status)
 	}
 }

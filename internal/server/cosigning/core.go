@@ -69,8 +69,8 @@ type Status struct {
 	ConfirmedSize uint64
 	// Lag is the time that the last head took to be confirmed, or without a quorum, the age of the first that was overdue.
 	Lag time.Duration
-	// ReplayedSize and ValuesSize are what the fastest 2f+1 aggregators have reported to the replica that streams.
-	ReplayedSize, ValuesSize uint64
+	// ReplayedSize is what the fastest 2f+1 aggregators have reported to the replica that streams.
+	ReplayedSize uint64
 	// IsUnreachable says that fewer than 2f+1 aggregators answer this replica, even late, and that no other has recently announced more.
 	IsUnreachable bool
 }

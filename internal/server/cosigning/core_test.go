@@ -127,7 +127,7 @@ func (s *testSystem) cosign(head protocol.TreeHead, member int) *protocol.Cosign
 
 func (s *testSystem) scheduleAnswer(sender int, push Push) {
 	member, head, delay := slices.Index(s.cosigners.Group, push.To), push.Proposal.Head, roundTrip
-	answer := &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: s.cosign(head, member)}
+	answer := &api.CosignResponse{ReplayedSize: head.Size, Cosignature: s.cosign(head, member)}
 	if fault := s.faults[member]; fault != nil {
 		if delay = fault(answer); answer.ReplayedSize == 0 {
 			answer = nil
@@ -179,7 +179,7 @@ func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 			return tickInterval
 		},
 		"other member's cosignature and false sizes": func(answer *api.CosignResponse) time.Duration {
-			*answer = api.CosignResponse{ReplayedSize: 1 << 40, ValuesSize: 1 << 40, Cosignature: s.cosign(answer.Cosignature.Head, 1)}
+			*answer = api.CosignResponse{ReplayedSize: 1 << 40, Cosignature: s.cosign(answer.Cosignature.Head, 1)}
 			return tickInterval
 		},
 	} {
@@ -188,7 +188,7 @@ func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 		if result := s.runFor(500 * time.Millisecond); result.confirmedCount == 0 || result.unconfirmedCount > 0 || result.longestHold != roundTrip || result.maxBytes > 220 {
 			t.Errorf("%s: outcome is %+v; expected confirmations of one head after %s", name, result, roundTrip)
 		}
-		if status := s.leader.GetStatus(); status.ReplayedSize != status.ConfirmedSize || status.ValuesSize != status.ConfirmedSize {
+		if status := s.leader.GetStatus(); status.ReplayedSize != status.ConfirmedSize {
 			t.Errorf("%s: status is %+v; expected the sizes of the other three", name, status)
 		}
 	}
@@ -198,7 +198,7 @@ func TestOneFaultyAggregatorDelaysAndSpoilsNothing(t *testing.T) {
 func TestLyingMemberNeitherJoinsAQuorumNorOutpacesTwoHonestOnes(t *testing.T) {
 	s := newTestSystem(t)
 	s.faults[0] = func(answer *api.CosignResponse) time.Duration {
-		answer.ReplayedSize, answer.ValuesSize, answer.Cosignature.Signature = 1<<40, 1<<40, protocol.Signature{}
+		answer.ReplayedSize, answer.Cosignature.Signature = 1<<40, protocol.Signature{}
 		return 2 * roundTrip
 	}
 	s.runFor(200 * time.Millisecond)
@@ -209,12 +209,12 @@ func TestLyingMemberNeitherJoinsAQuorumNorOutpacesTwoHonestOnes(t *testing.T) {
 	stalledSize := s.log.Size()
 	for _, member := range []int{1, 2} {
 		s.faults[member] = func(answer *api.CosignResponse) time.Duration {
-			*answer = api.CosignResponse{ReplayedSize: stalledSize, ValuesSize: stalledSize}
+			*answer = api.CosignResponse{ReplayedSize: stalledSize}
 			return roundTrip
 		}
 	}
 	s.runFor(time.Second)
-	if status := s.leader.GetStatus(); status.ReplayedSize != stalledSize || status.ValuesSize != stalledSize || status.IsUnreachable {
+	if status := s.leader.GetStatus(); status.ReplayedSize != stalledSize || status.IsUnreachable {
 		t.Errorf("status is %+v; expected the writes to be paced by size %d", status, stalledSize)
 	}
 }

@@ -23,8 +23,6 @@ const (
 	maxResentEntries = 2048
 	// retryInterval follows a failed push, and separates two pushes of one head.
 	retryInterval = 100 * time.Millisecond
-	// valueProbeDelay replaces retryInterval once for a member that has replayed a push and has yet to store its values.
-	valueProbeDelay = 10 * time.Millisecond
 	// checkpointDelay replaces retryInterval after a push of entries. A further one within it carries the checkpoint without a sync of its own.
 	checkpointDelay = 25 * time.Millisecond
 	// progressQueryInterval separates the progress queries to a member whose stream does not answer.
@@ -59,8 +57,8 @@ type stream struct {
 	// congestionExpiry is laggingTimeout after the last answer to a progress query.
 	congestionExpiry, progressQueryTime time.Duration
 
-	replayedSize, valuesSize, checkpointSize uint64
-	hasSentEvidence                          bool
+	replayedSize, checkpointSize uint64
+	hasSentEvidence              bool
 	// cosignatures are verified, on the log, of one configuration and ascending by size.
 	cosignatures []protocol.Cosignature
 }
@@ -101,7 +99,7 @@ func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
 		hasCosigned := slices.ContainsFunc(c.groups, func(group *protocol.Cosigners) bool {
 			return member.getCosignedSize(group.ConfigurationSequence) >= size
 		})
-		if member.inflightCount > 0 || c.now < member.retryTime || (hasCosigned && member.valuesSize >= size && member.checkpointSize >= c.status.Checkpoint.Size) {
+		if member.inflightCount > 0 || c.now < member.retryTime || (hasCosigned && member.checkpointSize >= c.status.Checkpoint.Size) {
 			return
 		}
 	} else if member.inflightCount >= maxInflightPushes {
@@ -153,14 +151,11 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *api.CosignR
 	member.answerDeadline = now + answerTimeout
 	// Answers may be reordered, but only a restart lowers the sizes, and then the last answer has them.
 	if member.inflightCount == 0 {
-		member.replayedSize, member.valuesSize, member.checkpointSize = 0, 0, 0
+		member.replayedSize, member.checkpointSize = 0, 0
 	}
 	c.addProgress(member, answer)
 	if member.laggingExpiry = 0; member.replayedSize+maxResentEntries < c.config.Log.Size() {
 		member.laggingExpiry = now + laggingTimeout
-	}
-	if member.valuesSize < member.replayedSize && push.Start < push.Proposal.Head.Size {
-		member.retryTime = min(member.retryTime, now+valueProbeDelay)
 	}
 	if push.Start < push.Proposal.Head.Size {
 		member.retryTime = min(member.retryTime, now+checkpointDelay)
@@ -175,14 +170,8 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *api.CosignR
 }
 
 func (c *Core[Held]) addProgress(member *stream, answer *api.CosignResponse) {
-	logSize := c.config.Log.Size()
-	member.replayedSize, member.valuesSize = max(member.replayedSize, min(answer.ReplayedSize, logSize)), max(member.valuesSize, min(answer.ValuesSize, logSize))
-	if hadValues := c.status.ValuesSize >= c.head.Size; c.hasQuorumOf(c.isReplaying) {
+	if member.replayedSize = max(member.replayedSize, min(answer.ReplayedSize, c.config.Log.Size())); c.hasQuorumOf(c.isReplaying) {
 		c.status.ReplayedSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.replayedSize })
-		c.status.ValuesSize = c.findQuorumSize(c.groups[0], func(next *stream) uint64 { return next.valuesSize })
-		if !hadValues && c.status.ValuesSize >= c.head.Size {
-			c.sendAnnouncement() // The other replicas hold the responses to writes until then.
-		}
 	}
 }
 

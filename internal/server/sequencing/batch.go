@@ -116,12 +116,11 @@ func CountWrites(encodedSubmission []byte) int {
 	return measureSubmission(encodedSubmission).writeCount
 }
 
-// measureSubmission counts the referenced values too.
+// measureSubmission omits the referenced values, which have already crossed the links.
 func measureSubmission(encoded []byte) writeVolume {
 	prefix, volume := new(Submission), writeVolume{byteCount: len(encoded)}
 	// The error is for the bytes after the prefix.
 	_ = wire.DecodeShared(encoded, protocol.Layout(func(c *wire.Codec) { volume.writeCount = prefix.codePrefix(c) }))
-	volume.byteCount += valueref.SumBytes(prefix.References)
 	return volume
 }
 

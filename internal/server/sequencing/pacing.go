@@ -35,7 +35,6 @@ type AggregatorProgress struct {
 	ReplayedSize uint64
 	// IsUnreachable says that fewer than 2f+1 answer.
 	IsUnreachable bool
-	ValuesSize    uint64
 }
 
 // pacer limits the leader's writes to what the fastest 2f+1 aggregators take.

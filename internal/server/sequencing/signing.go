@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -75,7 +74,7 @@ type agreement[Requests any] struct {
 func (c *Core[Requests]) RecordBatch(now time.Duration, index uint64, batch *Batch, head protocol.TreeHead) *AppliedTick[Requests] {
 	c.now = now
 	c.window.release(batch.TimestampMillis)
-	c.pacer.addBatch(head.Size, batch.byteCount+valueref.SumBytes(batch.References))
+	c.pacer.addBatch(head.Size, batch.byteCount)
 	tick := &AppliedTick[Requests]{rootReport: rootReport{index, head}, applyTime: now, timeout: GetRequestTimeout(batch.byteCount)}
 	for _, part := range batch.parts {
 		if pending := c.submissions.pending[part.Sequence]; pending != nil && part.Origin == c.config.Key {

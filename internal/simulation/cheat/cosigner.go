@@ -25,7 +25,7 @@ func (l *lyingAggregator) answerCosign(_ context.Context, request *api.CosignReq
 	}
 	_, member, _ := l.genesis.Log.FindAggregator(l.key.Public())
 	l.toldLies.Store(lieCosignature, true)
-	return &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
+	return &api.CosignResponse{ReplayedSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
 }
 
 // answerView keeps no view, and signs each status in turn.

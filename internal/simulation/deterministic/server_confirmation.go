@@ -12,7 +12,7 @@ func (r *serverReplica) updateCosigning(event func()) {
 	r.cosigning.SetLeader(r.getNow(), r.replication.GetStatus().Leader)
 	event()
 	status, effects := r.cosigning.GetStatus(), r.cosigning.TakeEffects()
-	r.sequencing.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: status.ReplayedSize, ValuesSize: status.ValuesSize, IsUnreachable: status.IsUnreachable})
+	r.sequencing.SetAggregatorProgress(sequencing.AggregatorProgress{ReplayedSize: status.ReplayedSize, IsUnreachable: status.IsUnreachable})
 	r.checkConfirmation(status.Checkpoint)
 	for _, push := range effects.Pushes {
 		r.sendPush(push)

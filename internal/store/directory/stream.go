@@ -6,17 +6,14 @@ import (
 )
 
 // BuildStreamPage returns a page of the entries from start, which is below the size of proposal, with their
-// inline values if withValues is set. Any other value is left empty, so the page never waits for the blob store.
-func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, proposal protocol.Proposal, withValues bool) (*api.Page, error) {
+// inline values. A larger value is represented by its certificate, if any, so the page never waits for the blob store.
+func (s *Store) BuildStreamPage(start uint64, checkpoint protocol.Checkpoint, proposal protocol.Proposal) (*api.Page, error) {
 	page, byteCount := &api.Page{EntriesResponse: protocol.EntriesResponse{Checkpoint: checkpoint}}, 0
 	if proposal.Head != checkpoint.TreeHead {
 		page.Proposal = &proposal
 	}
 	err := s.current.Load().scanEntries(start, min(proposal.Head.Size, start+protocol.MaxPageItems), func(_ uint64, stored *storedEntry) error {
-		var value []byte
-		if withValues {
-			value = stored.value.inline
-		}
+		value := stored.value.inline
 		if byteCount += len(stored.encoded) + len(value); byteCount > pageBytes {
 			return errStopScan
 		}

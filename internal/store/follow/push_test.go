@@ -43,7 +43,7 @@ func TestStreamOfSmallLargeRepeatedAndForgedPages(t *testing.T) {
 	p := newProvider(t)
 	h := p.startHolder(refuseRequest)
 	pushFrom := func(start uint64, isForged bool) {
-		page, err := p.store.BuildStreamPage(start, p.checkpoint.Load(), new(p.checkpoint.Load()).AsProposal(), true)
+		page, err := p.store.BuildStreamPage(start, p.checkpoint.Load(), new(p.checkpoint.Load()).AsProposal())
 		if testutil.RequireNoError(t, err); isForged {
 			page.Entries[0] = []byte("forged")
 		}

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -44,8 +45,8 @@ func (n *Network) RunRepairs(ctx context.Context, repairer *values.Repairer, fet
 // FetchValues is a values.FetchFunction. It asks for the page that starts with the entry of missing, and then for the one that starts with its record.
 func (source Source) FetchValues(missing *values.Missing) (fetched []protocol.Bytes, err error) {
 	if missing.HasEntry && !missing.IsListed {
-		var page protocol.EntriesResponse
-		err := source(protocol.RouteEntries, &protocol.EntriesRequest{Start: missing.LogSize - 1, WithValues: true}, &page)
+		var page api.Page
+		err := source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: protocol.EntriesRequest{Start: missing.LogSize - 1, WithValues: true}, AcceptsProposal: true}, &page)
 		if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, errRedundant) || (len(page.Values) > 0 && protocol.HashBytes(page.Values[0]) == missing.ValueHash) {
 			return page.Values, err
 		}

@@ -30,11 +30,3 @@ func (r *Reference) Code(c *wire.Codec) {
 	c.Uint(&r.ValueBytes)
 	c.Uint(&r.ExpirySize)
 }
-
-// SumBytes returns the total size of the values of references.
-func SumBytes(references []Reference) (byteCount int) {
-	for _, reference := range references {
-		byteCount += int(reference.ValueBytes)
-	}
-	return byteCount
-}
