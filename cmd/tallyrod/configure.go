@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,14 +21,14 @@ func init() { registerCommand(groupDeployment, newConfigureCommand) }
 
 const configureHelp = `Without FILE, print the servers and aggregators that the ledger lists for the log.
 
-With FILE, an edited copy of that output, post it with the directory owner's key and
-wait until it is final. Clients then use its servers. Its aggregators take over at the
-start of an epoch. Start each new node first: the command refuses one that does not
-answer with its key, role and log. Running the command again with the same FILE posts
-nothing.
+With FILE, an edited copy of that output, propose it with the directory owner's key and
+wait until it is final. That needs a quorum of each changed aggregator group to have
+caught up. Until then the current nodes go on, and another FILE replaces the proposal.
+Clients then use its servers, and its aggregators take over at the start of an epoch.
+Start each new node first: the command refuses one that does not answer with its key,
+role and log. Running the command again with the same FILE posts nothing.
 
-Keep a replaced aggregator running until --wait handover has returned. If the new ones
-never start, post a corrected FILE once their first epoch has begun.`
+Keep a replaced aggregator running until --wait handover has returned.`
 
 const (
 	waitFinal    = "final"
@@ -74,7 +73,11 @@ func newConfigureCommand() *cobra.Command {
 			}
 			setAwaited, stop := startWaitNotices(command, "a final block with the configuration")
 			defer stop()
-			final, err := postNodeList(command, config, remote, nodes)
+			if err := proposeNodeList(command, config, remote, nodes); err != nil {
+				return err
+			}
+			setAwaited("the new aggregators to catch up and report their start")
+			final, err := waitUntilScheduled(command.Context(), remote, nodes)
 			if err != nil {
 				return err
 			}
@@ -82,7 +85,7 @@ func newConfigureCommand() *cobra.Command {
 			if *stage == waitHandover {
 				printProgress(command, "%s Waiting for their first consistent verdict.", text)
 				setAwaited("a consistent verdict by the new aggregators")
-				if err := waitForHandover(command.Context(), remote, final); err != nil {
+				if err := waitForHandover(command.Context(), remote, nodes); err != nil {
 					return err
 				}
 				text = fmt.Sprintf("Configuration %d is in force. The nodes that it does not list may be stopped.", final.Sequence)
@@ -102,90 +105,101 @@ func printNodeList(command *cobra.Command, configuration *protocol.LogConfigurat
 	return printResult(command, nodes, string(text))
 }
 
-// postNodeList returns the final configuration that lists nodes.
-func postNodeList(command *cobra.Command, config *client.Config, remote *mirror.Remote, nodes nodeList) (*protocol.LogConfiguration, error) {
+// getIntendedConfiguration returns the owner's latest list, which may be only proposed.
+func getIntendedConfiguration(state *contract.State) *protocol.LogConfiguration {
+	known := state.LatestLog().ListKnownConfigurations()
+	return &known[len(known)-1]
+}
+
+// proposeNodeList returns once a final block has nodes as the owner's latest list.
+func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirror.Remote, nodes nodeList) error {
 	ownerKey, err := loadOwnerKey(config, remote.Genesis)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	timeout := rpc.GetFinalityTimeout(remote.Genesis)
+	timeout, parameters := rpc.GetFinalityTimeout(remote.Genesis), remote.Genesis.Ledger
 	ctx, cancel := context.WithTimeoutCause(command.Context(), timeout,
 		fmt.Errorf("the configuration was not final within %s, but may still become so; run the command again", timeout))
 	defer cancel()
-	getSequence := func(state *contract.State) uint64 { return state.LatestLog().LatestConfiguration().Sequence }
-	// An interrupted run may have left a configuration that a fork can still orphan.
-	var abortDeadlineHeight uint64
+	hasSameList := func(first, second *contract.State) bool {
+		listed := getIntendedConfiguration(first)
+		return nodeList{Servers: listed.Servers, AggregatorGroups: listed.AggregatorGroups}.isListedIn(getIntendedConfiguration(second))
+	}
+	// An interrupted run may have left a proposal that a fork can still orphan, and a new ledger activates its rules in epoch 0.
 	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
-		// The replaced aggregators abort a configuration once its stall is final. None does if one has committed to it.
-		abortDeadlineHeight = cmp.Or(abortDeadlineHeight, view.TipHeight+remote.Genesis.Ledger.EpochBlocks)
-		awaitsAborts := view.Tip.LatestLog().IsStalled() && !view.Final.LatestLog().IsCorrectable() && view.TipHeight < abortDeadlineHeight
-		return getSequence(view.Tip) == getSequence(view.Final) && !awaitsAborts
+		return hasSameList(view.Tip, view.Final) && (view.Tip.LatestLog().HasRulesVersion(4) || parameters.EpochAt(view.TipHeight) > 0)
 	})
-	if err != nil {
-		return nil, err
+	if err != nil || nodes.isListedIn(getIntendedConfiguration(view.Final)) {
+		return err
 	}
 	log := view.Final.LatestLog()
-	if lacksAborts(log) {
-		printProgress(command, "configuration %d has not started, but stays in force until 2f+1 of each replaced group abort it; if they are down, start them and run the command again. "+
-			"If they run, one has committed to it, so start its aggregators", log.Configurations[0].Sequence)
+	previous := log.LatestConfiguration()
+	next := protocol.LogConfiguration{Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
+	switch err := next.Validate(); {
+	case log.Retired:
+		return errors.New("the log is retired; 'tallyrod migrate' registers its successor")
+	case err != nil:
+		return markUsageError(err)
+	case !view.Tip.LatestLog().HasRulesVersion(4):
+		return fmt.Errorf("rules version %d is active; expected 4, so upgrade all validators and complete any pending handover first", view.Tip.GetRulesVersion())
 	}
-	previous, parameters := log.LatestConfiguration(), remote.Genesis.Ledger
-	// A correction replaces the configurations that have not started in time, from the first epoch without a verdict.
-	isCorrection := log.IsCorrectable() && view.Tip.LatestLog().IsCorrectable() && !nodes.isListedIn(&log.Configurations[0])
-	if nodes.isListedIn(previous) && !isCorrection {
-		return previous, nil
-	} else if log.Retired {
-		return nil, errors.New("the log is retired; 'tallyrod migrate' registers its successor")
-	}
-	next := protocol.LogConfiguration{Sequence: previous.Sequence + 1, Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
-	if err := next.Validate(); err != nil {
-		return nil, markUsageError(err)
-	}
-	err = cmp.Or(checkPromotions(log, &next), checkNewNodes(ctx, listKnownNodes(log, isCorrection), &next, config.EndpointOverrides))
-	if err == nil && !isCorrection {
-		err = checkHandoverOverlap(log, &next)
-	}
-	if err == nil && (isCorrection || !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal)) {
+	err = checkNewNodes(ctx, previous, &next, config.EndpointOverrides)
+	if err == nil && !slices.EqualFunc(previous.AggregatorGroups, next.AggregatorGroups, slices.Equal) {
 		err = checkQuorums(ctx, &next, config.EndpointOverrides)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("nothing was posted, because %w", err)
+		return fmt.Errorf("nothing was posted, because %w", err)
 	}
-	printProgress(command, "posting configuration %d", next.Sequence)
-	final, err := remote.Post(ctx, ownerKey, log.ID,
-		func(state *contract.State) bool { return getSequence(state) >= next.Sequence },
+	printProgress(command, "proposing configuration %d", previous.Sequence+1)
+	_, err = remote.Post(ctx, ownerKey, log.ID,
+		func(state *contract.State) bool { return !hasSameList(state, view.Final) },
 		func(view *mirror.LedgerView) protocol.Transaction {
 			// The margin makes the configuration final before its first epoch starts, also after a fork.
-			scheduled := next
-			scheduled.FirstEpoch = max(parameters.EpochAt(view.TipHeight+parameters.ConfirmationDepth+protocol.MaxForkDepth), previous.FirstEpoch) + 1
-			if tip := view.Tip.LatestLog(); isCorrection && tip.IsCorrectable() {
-				scheduled.FirstEpoch = tip.NextEpoch
-			}
-			return protocol.Transaction{Configure: &scheduled}
+			tip, proposed := view.Tip.LatestLog(), next
+			proposed.Sequence = tip.LatestConfiguration().Sequence + 1
+			proposed.FirstEpoch = tip.GetEarliestFirstEpoch(parameters.EpochAt(view.TipHeight + parameters.ConfirmationDepth + protocol.MaxForkDepth))
+			return protocol.Transaction{Configure: &proposed}
 		})
+	return err
+}
+
+var errListReplaced = errors.New("another command has replaced this list, or has retired the log; stop no node because of this one")
+
+// waitForNodeList returns the final state of the log once isDone accepts it. It fails if nodes is then not the owner's latest list.
+func waitForNodeList(ctx context.Context, remote *mirror.Remote, nodes nodeList, isDone func(*contract.LogState) bool) (*contract.LogState, error) {
+	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
+		return isDone(view.Final.LatestLog()) || !nodes.isListedIn(getIntendedConfiguration(view.Final))
+	})
+	if err != nil {
+		return nil, err
+	} else if !nodes.isListedIn(getIntendedConfiguration(view.Final)) {
+		return nil, errListReplaced
+	}
+	return view.Final.LatestLog(), nil
+}
+
+// waitUntilScheduled returns the final configuration that lists nodes.
+func waitUntilScheduled(ctx context.Context, remote *mirror.Remote, nodes nodeList) (*protocol.LogConfiguration, error) {
+	timeout := 2 * rpc.GetFinalityTimeout(remote.Genesis)
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout,
+		fmt.Errorf("the list is still only proposed after %s, and the current aggregators go on; 'tallyrod status' names those that have not started. Run the command again to wait longer", timeout))
+	defer cancel()
+	log, err := waitForNodeList(ctx, remote, nodes, func(log *contract.LogState) bool { return log.GetProposal() == nil })
 	if err != nil {
 		return nil, err
 	}
-	if latest := final.LatestLog().LatestConfiguration(); final.LatestLog().ID == log.ID && nodes.isListedIn(latest) {
-		return latest, nil
-	}
-	return nil, fmt.Errorf("another command has posted configuration %d; check its nodes and run this command again", getSequence(final))
+	return log.LatestConfiguration(), nil
 }
 
-// waitForHandover returns once no undecided epoch needs the aggregators before those of configuration.
-func waitForHandover(ctx context.Context, remote *mirror.Remote, configuration *protocol.LogConfiguration) error {
+// waitForHandover returns once the log needs no other nodes than the listed ones.
+func waitForHandover(ctx context.Context, remote *mirror.Remote, nodes nodeList) error {
 	timeout := 2 * rpc.GetFinalityTimeout(remote.Genesis)
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout,
 		fmt.Errorf("no consistent verdict followed within %s; 'tallyrod status' names who delays it. Keep the old aggregators running and run the command again", timeout))
 	defer cancel()
-	isDone := func(log *contract.LogState) bool {
-		return log.Configurations[0].Sequence >= configuration.Sequence && log.Predecessor == nil
-	}
-	view, err := remote.WaitUntil(ctx, func(view *mirror.LedgerView) bool {
-		log := view.Final.LatestLog()
-		return isDone(log) || log.Progress.Convicted || log.Retired
-	})
-	if err == nil && !isDone(view.Final.LatestLog()) {
+	isComplete := func(log *contract.LogState) bool { return len(log.ListKnownConfigurations()) == 1 }
+	log, err := waitForNodeList(ctx, remote, nodes, func(log *contract.LogState) bool { return isComplete(log) || log.Progress.Convicted || log.Retired })
+	if err == nil && !isComplete(log) {
 		return errors.New("the log is convicted or retired, so no consistent verdict will follow; keep its aggregators running until 'tallyrod migrate' has finished")
 	}
 	return err

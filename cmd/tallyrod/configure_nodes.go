@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
-	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,16 +41,6 @@ func checkNode(ctx context.Context, endpoint protocol.Endpoint, role deployment.
 		return fmt.Errorf("the node at %s belongs to log %s; expected %s. Check its genesis file and generation", endpoint.URL, status.Log, logID)
 	}
 	return nil
-}
-
-// listKnownNodes returns the nodes that need not each answer: those of the latest configuration and, for a correction,
-// the aggregators that the unstarted configuration replaced.
-func listKnownNodes(log *contract.LogState, isCorrection bool) *protocol.LogConfiguration {
-	known := *log.LatestConfiguration()
-	if isCorrection {
-		known.AggregatorGroups = slices.Concat(known.AggregatorGroups, log.Predecessor.AggregatorGroups)
-	}
-	return &known
 }
 
 // checkNewNodes checks each node that previous does not list in the same role.
@@ -87,42 +76,4 @@ func checkQuorums(ctx context.Context, configuration *protocol.LogConfiguration,
 		}
 	}
 	return nil
-}
-
-// checkPromotions refuses to move an aggregator into group 0 under rules that would count its earlier reports as if they covered values.
-func checkPromotions(log *contract.LogState, next *protocol.LogConfiguration) error {
-	for _, member := range next.AggregatorGroups[0] {
-		for _, earlier := range log.Configurations {
-			if group, _, found := earlier.FindAggregator(member.PublicKey); found && group > 0 && !log.HasRulesVersion(3) {
-				return fmt.Errorf("moving the aggregator at %s to group 0 needs rules version 3; upgrade the validators first", member.URL)
-			}
-		}
-	}
-	return nil
-}
-
-// checkHandoverOverlap refuses to replace a quorum of group 0 during its own handover. Before rules version 3 the ledger
-// lists only the oldest replaced configuration, so nobody would ask that group for what it has saved.
-func checkHandoverOverlap(log *contract.LogState, next *protocol.LogConfiguration) error {
-	holders := log.LatestConfiguration().AggregatorGroups[0]
-	listedCount := 0
-	for _, holder := range holders {
-		if slices.ContainsFunc(slices.Concat(log.ListConfigurations()[0].AggregatorGroups[0], next.AggregatorGroups[0]), func(listed protocol.Endpoint) bool {
-			return listed.PublicKey == holder.PublicKey
-		}) {
-			listedCount++
-		}
-	}
-	switch {
-	case listedCount >= holders.Quorum():
-		return nil
-	case lacksAborts(log):
-		return fmt.Errorf("configuration %d has not started, and 2f+1 of each replaced group have not aborted it", log.Configurations[0].Sequence)
-	}
-	return fmt.Errorf("the handover to configuration %d is incomplete; run the command with its list and --wait handover first", log.LatestConfiguration().Sequence)
-}
-
-// lacksAborts reports whether the audit waits for an unstarted configuration that the owner cannot correct yet.
-func lacksAborts(log *contract.LogState) bool {
-	return log.IsStalled() && !log.IsCorrectable() && !log.Retired
 }

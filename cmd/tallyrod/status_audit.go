@@ -88,5 +88,9 @@ func formatDiagnosis(d *diagnosis.Diagnosis) string {
 	if len(problems) == 0 {
 		problems = []string{"none"}
 	}
-	return fmt.Sprintf("Next verdict:   %s\nVoter restart:  %s\nProblems:       %s", d.NextVerdict, d.Restart, strings.Join(problems, "\n                "))
+	var handover string
+	if d.Handover != "" {
+		handover = "Handover:       " + d.Handover + "\n"
+	}
+	return handover + fmt.Sprintf("Next verdict:   %s\nVoter restart:  %s\nProblems:       %s", d.NextVerdict, d.Restart, strings.Join(problems, "\n                "))
 }

@@ -24,6 +24,8 @@ type ledgerView struct {
 	tipHeader, finalHeader protocol.Header
 	tip, final             *contract.LogState
 	peers                  []protocol.Endpoint
+	// activeSequence is that of the configuration that cosigns.
+	activeSequence uint64
 	// provenFinal is nil at height 0.
 	provenFinal *api.FinalState
 }
@@ -69,7 +71,12 @@ func (a *aggregator) followLedger() error {
 
 // followTakeovers leaves the first state to startPeerStatePolls, which takes the sender's views with it.
 func (a *aggregator) followTakeovers() error {
-	a.waitForLedger()
+	var stored *api.FinalState
+	if a.waitForLedger() != nil && a.step(func(core *audit.Core) { stored = core.GetTakeoverProof() }) && stored != nil {
+		if err := a.ledger.AddFinalState(stored); err != nil {
+			return fmt.Errorf("stored proof of the takeover: %w", err)
+		}
+	}
 	return a.takeovers.Run(a.ctx)
 }
 
@@ -84,8 +91,10 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 	if a.isLogUnlisted.Store(view.tip == nil || view.final == nil); a.isLogUnlisted.Load() {
 		return nil
 	}
-	a.node.ReserveCapacity(view.final.Configurations...)
-	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final, IsRelayed: update.IsRelayed}
+	active := view.final.ListActiveConfigurations(a.node.Genesis.Ledger, view.finalHeader.Height)
+	view.activeSequence = active[0].Sequence
+	a.node.ReserveCapacity(view.final.ListKnownConfigurations()...)
+	event := audit.LedgerUpdate{TipHeight: view.tipHeader.Height, FinalHeight: view.finalHeader.Height, Tip: view.tip, Final: view.final, FinalProof: view.provenFinal}
 	for _, block := range update.Blocks {
 		event.Transactions = append(event.Transactions, block.Transactions...)
 	}
@@ -94,7 +103,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 		view.peers = core.ListPeers()
 		a.ledgerView.Store(view)
 	})
-	a.takeovers.SetFinalState(view.provenFinal, view.final.ListActiveConfigurations(a.node.Genesis.Ledger, view.finalHeader.Height))
+	a.takeovers.SetFinalState(view.provenFinal, active)
 	return a.configurations.Update(view.final)
 }
 

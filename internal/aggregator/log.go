@@ -115,7 +115,7 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
 	isMember := false
 	for _, state := range []*contract.LogState{v.tip, v.final} {
-		for _, configuration := range state.ListConfigurations() {
+		for _, configuration := range state.ListKnownConfigurations() {
 			group, _, found := configuration.FindAggregator(self)
 			// The further groups of a predecessor include group 0 of each configuration that was replaced after it.
 			isMerged := configuration.Sequence+1 < state.Configurations[0].Sequence

@@ -35,17 +35,22 @@ func (c *cluster) addGroup() (group protocol.AggregatorGroup) {
 	return group
 }
 
-// configureGroups returns the first epoch of the groups, once aggregator 0 sees that they are final.
-func (c *cluster) configureGroups(groups ...protocol.AggregatorGroup) uint64 {
+// proposeGroups returns once the ledger has accepted the proposal.
+func (c *cluster) proposeGroups(groups ...protocol.AggregatorGroup) {
 	next := c.genesis.Log
 	next.Sequence, next.AggregatorGroups = 1, groups
-	c.waitUntil("the final configuration", func() bool {
-		status := c.getStatus(0)
-		next.FirstEpoch = c.genesis.Ledger.EpochAt(status.TipHeight+2) + 1
-		_ = c.ledger.Submit(c.ctx, protocol.Transaction{Configure: &next}.Seal(c.genesis.ID(), c.server.log.ID, protocoltest.NewKey("owner"))) // A repetition is refused.
-		return status.Progress.ConfigurationSequence == 1
+	c.waitUntil("the proposal", func() bool {
+		next.FirstEpoch = c.genesis.Ledger.EpochAt(c.getStatus(0).TipHeight+c.genesis.Ledger.EpochBlocks/2) + 1
+		return c.ledger.Submit(c.ctx, protocol.Transaction{Configure: &next}.Seal(c.genesis.ID(), c.server.log.ID, protocoltest.NewKey("owner"))) == nil
 	})
-	return c.waitForRecord(func(record *protocol.Record) bool { return record.Configuration != nil }).Configuration.FirstEpoch
+}
+
+func (c *cluster) waitForTakeover(index int) {
+	c.Helper()
+	c.waitUntil("a cosignature of the new configuration", func() bool {
+		status := c.getStatus(index)
+		return status.ActiveSequence == 1 && status.CosignedSize > 0
+	})
 }
 
 func (c *cluster) setServerMode(mode replicaMode) {
@@ -74,15 +79,14 @@ func (c *cluster) requireValue(index int, expected string) {
 }
 
 // The mock server leaves its commitments to the aggregators, and the new members have no log to prove one.
-func TestNewGroupLoadsAPrunedLogAfterItsConfigurationIsInForce(t *testing.T) {
+func TestNewGroupLoadsAPrunedLogAndTakesOver(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	for index := range c.configs {
 		c.configs[index].EntryRetention = time.Millisecond
 	}
 	c.startAggregators(0, 1, 2)
-	firstEpoch := c.configureGroups(c.addGroup())
-	c.waitUntil("the configuration in force", func() bool { return c.getStatus(0).Progress.DecidedEpochs >= firstEpoch })
+	c.proposeGroups(c.addGroup())
 	for index := range 3 {
 		c.waitUntil("retention", func() bool {
 			return protocol.HasCode(c.callAggregator(index, protocol.RouteEntries, &protocol.EntriesRequest{}, new(protocol.EntriesResponse)), protocol.CodePruned)
@@ -91,6 +95,7 @@ func TestNewGroupLoadsAPrunedLogAfterItsConfigurationIsInForce(t *testing.T) {
 	c.requireNoError(c.server.store.Prune(c.server.store.Size()))
 	view := c.server.writeKey("key", "second")
 	c.startAggregators(4, 5, 6)
+	c.waitForTakeover(4)
 	c.waitUntilSaved(view.Size)
 	c.requireValue(4, "second")
 	c.requireOutcome(c.getStatus(4).AcknowledgmentEpoch, protocol.Consistent)
@@ -101,10 +106,7 @@ func TestPromotedGroupCopiesTheValuesFromTheDemotedOne(t *testing.T) {
 	c := newCluster(t)
 	c.startAggregators(0, 1, 2)
 	c.waitUntilSaved(c.server.writeKey("key", "second").Size)
-	firstEpoch := c.configureGroups(c.addGroup(), c.genesis.Log.AggregatorGroups[0])
-	for index := range 3 {
-		c.waitUntil("the configuration in force", func() bool { return c.getStatus(index).Progress.DecidedEpochs >= firstEpoch })
-	}
+	c.proposeGroups(c.addGroup(), c.genesis.Log.AggregatorGroups[0])
 	c.setServerMode(modeWithholding)
 	c.startAggregators(4, 5, 6)
 	c.requireValue(4, "second")
@@ -163,12 +165,20 @@ func TestNodeWithoutAValueIsNotReadyAndSavesNothing(t *testing.T) {
 	c.requireValue(0, value)
 }
 
-func TestNodeIsNotReadyWhileItsConfigurationHasNotStarted(t *testing.T) {
+func TestNewMemberIsNotReadyUntilTheReplacedOnesHandOver(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.startAggregators(0, 1, 2)
-	c.configureGroups(c.genesis.Log.AggregatorGroups[0], c.addGroup())
-	c.waitForReadiness(0, reasonAwaitingStart)
+	c.proposeGroups(c.addGroup())
 	c.startAggregators(4, 5, 6)
-	c.waitForReadiness(0, "ok")
+	c.waitUntil("the scheduled configuration", func() bool { return c.getStatus(0).Progress.ConfigurationSequence == 1 })
+	c.stops[2]()
+	c.stops[4]()
+	c.runAggregators(4)
+	c.waitForReadiness(4, reasonHandover)
+	c.waitUntil("the takeover", func() bool { return c.getStatus(4).ActiveSequence == 1 })
+	c.waitForReadiness(4, reasonHandover)
+	c.startAggregators(2)
+	c.waitForTakeover(4)
+	c.waitForReadiness(4, "ok")
 }

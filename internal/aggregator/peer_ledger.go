@@ -97,11 +97,11 @@ func (a *aggregator) fetchServerState(ctx context.Context, server protocol.Endpo
 	return &state.Final
 }
 
-// isUsableState reports whether final is proven, and its configurations are no older than stored.
+// isUsableState reports whether final is proven, and the configuration of its open epoch is no older than the first of stored.
 func (a *aggregator) isUsableState(final *api.FinalState, stored []protocol.LogConfiguration) bool {
 	if final.Verify(a.node.Genesis, a.cache) != nil {
 		return false
 	}
 	log, err := a.decodeLogState(&rpc.BlockState{Header: final.Proof.Header, State: final.State})
-	return err == nil && log != nil && log.ConfigurationAt(log.OpenEpoch).Sequence >= stored[0].Sequence && log.LatestConfiguration().Sequence >= stored[len(stored)-1].Sequence
+	return err == nil && log != nil && log.ConfigurationAt(log.OpenEpoch).Sequence >= stored[0].Sequence
 }

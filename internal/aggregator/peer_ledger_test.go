@@ -3,7 +3,6 @@ package aggregator
 import (
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -64,8 +63,8 @@ func TestPeerStateMustBeProvenAndHaveTheStoredConfigurations(t *testing.T) {
 	c.requireNoError(err)
 	a := &aggregator{node: &node.Node{Genesis: c.genesis}, identity: c.server.log.Log}
 	stored := []protocol.LogConfiguration{c.genesis.Log, {Sequence: 1}}
-	if !a.isUsableState(&final, stored[:1]) || a.isUsableState(&final, stored) {
-		t.Error("expected the state to be accepted only while no later configuration is stored")
+	if !a.isUsableState(&final, stored[:1]) || a.isUsableState(&final, stored[1:]) {
+		t.Error("expected the state to be accepted only while no later configuration is stored as the one in force")
 	}
 	if final.Proof.Header.Height++; a.isUsableState(&final, stored[:1]) {
 		t.Error("a state with a forged header was accepted")
@@ -115,23 +114,4 @@ func TestWholeSiteRecoversDuringALedgerOutage(t *testing.T) {
 	c.requireNoError(wait.Sleep(c.ctx, 3*peerStateInterval))
 	_, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, wire.Encode(new(protocol.Hash)))
 	testutil.ExpectFailure(t, err)
-}
-
-// The replaced members would commit to a configuration that the summary names, and it could then not be corrected.
-func TestNewMemberWithoutValidatorsOmitsItsConfigurationFromItsSummary(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t)
-	c.startAggregators(0, 1, 2)
-	c.configureGroups(c.addGroup())
-	for _, stop := range c.validatorStops {
-		stop()
-	}
-	c.runAggregators(4)
-	c.waitForReadiness(4, reasonRecovering)
-	c.waitUntil("the state of a peer", func() bool { return c.getStatus(4).Progress.ConfigurationSequence == 1 })
-	var summary audit.Summary
-	request := SealPeerRequest(c.server.log.ID, protocoltest.NewKey("aggregator0"), RouteSummary, codeFlag(new(false)))
-	if c.requireNoError(c.callSignedRoute(4, RouteSummary, request, &summary)); summary.FinalSequence != 0 {
-		t.Errorf("the summary has the final sequence %d; expected 0", summary.FinalSequence)
-	}
 }

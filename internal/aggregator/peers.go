@@ -169,11 +169,15 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 	var needsAll bool
 	for ctx.Err() == nil && a.step(func(core *audit.Core) { needsAll = core.NeedsCompleteSummary(peer.PublicKey) }) {
 		var summary audit.Summary
+		sequence := a.ledgerView.Load().activeSequence
 		if a.callPeer(ctx, peer, RouteSummary, codeFlag(&needsAll), &summary) == nil {
 			a.receiveSummary(peer.PublicKey, &summary)
 		}
 		if a.status.Load().IsRecovered && a.cosigning.Load().suspension != audit.SuspensionHandover {
-			a.sleep(min(summaryInterval, 2*a.node.Genesis.Ledger.BlockInterval()))
+			// Nothing is confirmed between a takeover and the next poll.
+			pause, cancel := context.WithTimeout(ctx, min(summaryInterval, 2*a.node.Genesis.Ledger.BlockInterval()))
+			_, _ = a.ledgerView.Until(pause, func(view *ledgerView) bool { return view.activeSequence != sequence })
+			cancel()
 		} else {
 			a.sleep(recoveryInterval)
 		}

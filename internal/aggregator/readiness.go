@@ -3,12 +3,13 @@ package aggregator
 import (
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/store/values"
 )
 
 const (
-	reasonRecovering    = "recovering: waiting for the ledger and for a quorum of aggregators"
-	reasonAwaitingStart = "waiting for the start of its configuration: a quorum of each group must run and reach the validators"
+	reasonRecovering = "recovering: waiting for the ledger and for a quorum of aggregators"
+	reasonHandover   = "waiting for the takeover of its configuration, and for the last heads of a quorum of the replaced aggregators"
 )
 
 // updateReadiness makes /readyz describe what the disk holds now, so that an operator
@@ -31,10 +32,10 @@ func (a *aggregator) findNotReadyReason() string {
 	if a.log.isDiskFull.Load() {
 		return errDiskReserve.Error()
 	}
-	if reason := a.findMissingData(view); reason != "" || !a.status.Load().IsAwaitingStart {
+	if reason := a.findMissingData(view); reason != "" || a.cosigning.Load().suspension != audit.SuspensionHandover {
 		return reason
 	}
-	return reasonAwaitingStart
+	return reasonHandover
 }
 
 // findMissingData describes what the disk lacks of the saved log, or returns "".

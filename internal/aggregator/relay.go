@@ -83,10 +83,16 @@ func (i *intake) handleAttestBatch(call *inbound.Call) {
 	}
 }
 
+// handleBoundary signs under the configuration that takes attestations, as relays expect. During a pause of finality, an earlier one may cosign.
 func (a *aggregator) handleBoundary(_ context.Context, nonceRoot *protocol.Hash) (wire.Message, error) {
-	state := a.cosigning.Load()
-	if state.err != nil {
-		return nil, state.err
+	if err := a.cosigning.Load().err; err != nil {
+		return nil, err
 	}
-	return new(state.membership.SignBoundary(*nonceRoot, a.estimateBoundary(a.ledgerView.Load()), state.membership.Member, a.node.Key)), nil
+	view := a.ledgerView.Load()
+	configuration := view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch)
+	group, member, found := configuration.FindAggregator(a.node.Key.Public())
+	if !found || group != 0 {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in group 0 of configuration %d", configuration.Sequence)
+	}
+	return new(protocol.NewCosigners(a.ledgerID, a.identity, configuration).SignBoundary(*nonceRoot, a.estimateBoundary(view), member, a.node.Key)), nil
 }

@@ -122,7 +122,8 @@ func (a *aggregator) estimateBoundary(view *ledgerView) protocol.EpochResponse {
 	laterBlockCount := genesis.Ledger.BoundaryHeight(epoch) - view.tipHeader.Height - 1
 	untilNextBlock := min(max(0, time.Until(genesis.GetSlotStart(view.tipHeader.Slot+1))), genesis.Ledger.BlockInterval())
 	return protocol.EpochResponse{
-		Epoch: epoch, MillisToBoundary: uint64(untilNextBlock.Milliseconds()) + laterBlockCount*genesis.Ledger.BlockIntervalMillis,
+		Epoch:                 view.final.GetBoundaryEpoch(genesis.Ledger, view.tipHeader.Height, view.finalHeader.Height),
+		MillisToBoundary:      uint64(untilNextBlock.Milliseconds()) + laterBlockCount*genesis.Ledger.BlockIntervalMillis,
 		ConfigurationSequence: view.final.Progress.ConfigurationSequence,
 	}
 }

@@ -28,11 +28,14 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 		return err
 	}
 	switch {
-	case transaction.Log == log.ID && log.IsCorrectable() && configuration.FirstEpoch == log.NextEpoch:
+	case transaction.Log == log.ID && log.isCorrectable() && configuration.FirstEpoch == log.NextEpoch:
 		log.replaceConfigurations([]protocol.LogConfiguration{configuration})
 	case transaction.Log == log.ID:
 		if earliest := log.GetEarliestFirstEpoch(currentEpoch); configuration.FirstEpoch < earliest {
 			return fmt.Errorf("first_epoch is %d; expected at least %d", configuration.FirstEpoch, earliest)
+		}
+		if log.HasRulesVersion(4) {
+			return log.applyProposal(configuration)
 		}
 		if err := b.checkScheduleCapacity(log); err != nil {
 			return err

@@ -304,6 +304,7 @@ func TestConfigureReplacesAggregatorAndRegistersSuccessor(t *testing.T) {
 	replaced.FirstEpoch = 1
 	c.expectRefusal("a configuration by the server", c.seal("server", protocol.Transaction{Configure: &replaced}))
 	c.addBlock(c.seal("owner", protocol.Transaction{Configure: &replaced}))
+	c.addBlock(c.sealProposalStarts(4, 5, 6)...)
 	c.runHonestEpoch(0)
 	if predecessor := c.getLogState().Predecessor; predecessor == nil || predecessor.Sequence != 0 {
 		t.Fatalf("predecessor is %+v; expected the genesis configuration", predecessor)

@@ -79,7 +79,7 @@ func (l *LogState) raiseSaved(head protocol.TreeHead) {
 }
 
 func (l *LogState) updateSaved() {
-	if l.IsStalled() {
+	if l.isStalled() {
 		return
 	}
 	groups := l.Configurations[0].AggregatorGroups

@@ -13,6 +13,9 @@ func (c *chain) exchangeGroups() {
 	next, groups := c.genesis.Log, c.genesis.Log.AggregatorGroups
 	next.Sequence, next.FirstEpoch, next.AggregatorGroups = 1, 1, []protocol.AggregatorGroup{groups[1], groups[0]}
 	c.addBlock(c.seal("owner", protocol.Transaction{Configure: &next}))
+	if c.getLogState().HasRulesVersion(4) {
+		c.addBlock(c.sealProposalStarts(0, 1, 2, 4, 5, 6)...)
+	}
 	c.advanceToWindowEnd(0)
 	c.addBlock(c.sealBundles(0, c.log.Checkpoint(), 0, 1, 2, 4, 5, 6)...)
 	c.runDeadline(0)

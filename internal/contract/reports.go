@@ -95,7 +95,7 @@ func (a audit) applyHeld(sender protocol.PublicKey, head protocol.TreeHead) erro
 	case a.findCommitment(head) == nil:
 		return a.refuseUnmatched(head, "held report names no recent commitment")
 	}
-	if a.editAggregator(sender).Held = head; a.IsStalled() {
+	if a.editAggregator(sender).Held = head; a.isStalled() {
 		a.recordStart(sender, a.Configurations[0].Sequence)
 	}
 	return nil

@@ -18,3 +18,12 @@ func (l *LogState) ListActiveConfigurations(parameters protocol.LedgerParameters
 func (l *LogState) FindAcknowledgingConfiguration(parameters protocol.LedgerParameters, tipHeight, finalHeight uint64) *protocol.LogConfiguration {
 	return l.ConfigurationAt(parameters.OpenEpochAt(max(tipHeight, finalHeight+parameters.ConfirmationDepth)))
 }
+
+// GetBoundaryEpoch returns the tip's epoch as clients may learn it. l must be the state of the final block at finalHeight.
+// A client distrusts a configuration one epoch after its successor's first, so a pause of finality must not take it there.
+func (l *LogState) GetBoundaryEpoch(parameters protocol.LedgerParameters, tipHeight, finalHeight uint64) uint64 {
+	if active := l.ListActiveConfigurations(parameters, finalHeight); len(active) > 1 {
+		return min(parameters.EpochAt(tipHeight), active[1].FirstEpoch)
+	}
+	return parameters.EpochAt(tipHeight)
+}

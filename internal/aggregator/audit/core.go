@@ -104,7 +104,7 @@ type Core struct {
 	// Durable state.
 	suspension suspensionState
 	header     header
-	startVotes startVotes
+	handover   handover
 	views      []*view    // ascending by size, then by root
 	segments   []*segment // ascending by epoch
 	bundles    []*protocol.Bundle
@@ -114,14 +114,10 @@ type Core struct {
 	log                    LogStatus
 	tip, final             *contract.LogState
 	tipHeight, finalHeight uint64
-	isLedgerRelayed        bool
 
 	isRecovered   bool
 	recoveryGroup protocol.AggregatorGroup
 	peerAnswers   map[protocol.PublicKey]peerAnswer
-	startAnswers  map[startAnswerKey]startAnswer
-	// minCommitSequence is the lowest configuration that this process may commit to. It is nil until a validator answers.
-	minCommitSequence *uint64
 	// unwrittenViews holds, by size, the overflowed views that are still in effects.
 	unwrittenViews map[uint64]view
 	scan           receiptScan
@@ -145,7 +141,7 @@ type Core struct {
 func New(config Config, stored []effect.Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
-		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, startAnswers: map[startAnswerKey]startAnswer{}, unwrittenViews: map[uint64]view{},
+		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
 		deadline: deadline{closedHeights: map[uint64]uint64{}, closedOverruns: map[uint64]uint64{}},
 	}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
@@ -219,8 +215,8 @@ type Status struct {
 	LargestView protocol.Checkpoint `json:"-"`
 	// HasReceiptBudget says that AddReceipts accepts receipts that contradict nothing yet.
 	HasReceiptBudget bool `json:"-"`
-	// IsAwaitingStart says that the node refuses clients because its configuration is due but has not started.
-	IsAwaitingStart bool `json:"-"`
+	// ActiveSequence is that of the latest configuration whose takeover this node has seen.
+	ActiveSequence uint64 `json:"active_configuration"`
 }
 
 // GetStatus returns the current status.
@@ -228,7 +224,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
-		IsAwaitingStart: c.isAwaitingStart(),
+		ActiveSequence: c.handover.sequence,
 	}
 	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
 		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"slices"
-
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -22,24 +20,16 @@ type cosigner struct {
 	checkpoint protocol.Checkpoint
 }
 
-// GetMembership returns an error unless this node is a recovered member of group 0, in a configuration that has started.
+// GetMembership returns an error unless this node is a recovered member of group 0 of the active configuration.
+// A new member also has one from its first epoch on, in which clients may send it their views before the takeover.
 func (c *Core) GetMembership() (*Membership, error) {
-	membership, err := c.findMembership()
-	if err == nil {
-		err = c.checkStart()
-	}
-	if err != nil {
-		return nil, err
-	}
-	return membership, nil
-}
-
-// findMembership takes the configuration from the durable header, so the node never returns to an earlier one.
-func (c *Core) findMembership() (*Membership, error) {
 	if err := c.checkRecovery(); err != nil {
 		return nil, err
 	}
-	configuration := c.final.ConfigurationAt(c.header.epoch)
+	configuration := c.getActiveConfiguration()
+	if group, _, found := configuration.FindAggregator(c.self); !found || group != 0 {
+		configuration = c.final.ConfigurationAt(c.header.epoch)
+	}
 	if current := c.cosigner.membership; current != nil && current.ConfigurationSequence == configuration.Sequence {
 		return current, nil
 	}
@@ -76,12 +66,4 @@ func (c *Core) requireView(checkpoint protocol.Checkpoint) {
 	} else if len(c.segments) > 0 && c.segments[0].epoch == 0 {
 		c.segments[0].suspensionMillis = 0
 	}
-}
-
-// hasLastHeads reports whether the handover to the configuration of sequence is complete.
-func (c *Core) hasLastHeads(sequence uint64) bool {
-	configurations := c.final.ListConfigurations()
-	count := 1 + slices.IndexFunc(configurations, func(configuration protocol.LogConfiguration) bool { return configuration.Sequence == sequence })
-	// The contract lists only the oldest replaced configuration. For one that it omits, a consistent verdict must stand in.
-	return configurations[0].Sequence+uint64(count) == sequence+1 && c.hasHandover(configurations[:count], configurations[count-1].FirstEpoch)
 }

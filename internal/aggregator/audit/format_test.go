@@ -21,7 +21,7 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"segment": formattest.NewSample[segment](), "segment key": []byte(makeSegmentKey(formattest.NewSample[segment]())), "overflow key": []byte(makeOverflowKey(1, 2)),
 		"receipt": formattest.NewSample[storedReceipt](), "receipt key": []byte(makeReceiptKey(formattest.NewSample[protocol.Observation]())),
 		"suspension": formattest.NewSample[suspensionState](), "suspension key": []byte{kindSuspension},
-		"start votes": formattest.NewSample[startVotes](), "start votes key": []byte{kindStartVotes},
+		"handover": formattest.NewSample[handover](), "handover key": []byte{kindHandover}, "start votes key": []byte{kindStartVotes},
 		"bundle key": []byte(makeBundleKey(formattest.NewSample[protocol.Bundle]())),
 	})
 }

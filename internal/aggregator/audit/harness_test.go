@@ -212,7 +212,7 @@ func (c *cluster) runBlocks(count uint64) {
 		update.Tip, update.Final = c.getState(update.TipHeight), c.getState(update.FinalHeight)
 		for _, m := range c.listRunning() {
 			if m.isLedgerRelayed {
-				m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.finalHeight, FinalHeight: c.finalHeight, Tip: update.Final, Final: update.Final, IsRelayed: true})
+				m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.finalHeight, FinalHeight: c.finalHeight, Tip: update.Final, Final: update.Final})
 			} else {
 				m.core.UpdateLedger(update)
 			}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	ledgerapi "github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -14,8 +15,8 @@ type LedgerUpdate struct {
 	Tip, Final             *contract.LogState
 	// Transactions are those of the blocks first seen since the previous update, on any branch. They are untrusted.
 	Transactions [][]byte
-	// IsRelayed says that the validators have not answered since the start, so the state comes from a peer or a server.
-	IsRelayed bool
+	// FinalProof has the final block, or is nil at height 0.
+	FinalProof *ledgerapi.FinalState
 }
 
 // UpdateLedger adopts what the ledger shows, and signs the bundles that are due.
@@ -30,11 +31,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
-	c.isLedgerRelayed = update.IsRelayed
-	if sequence := c.final.LatestConfiguration().Sequence; sequence > c.header.finalSequence {
-		c.header.finalSequence = sequence
-		c.putHeader()
-	}
+	c.recordTakeover(update.FinalProof)
 	if c.tip.Retired || c.final.Retired {
 		c.markRetired()
 	}
@@ -54,7 +51,6 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	c.pruneBundles()
 	c.recordClosedEpochs()
 	c.advanceEpoch()
-	c.updateStartVotes()
 	c.needsReconcile = true
 }
 
@@ -117,6 +113,7 @@ func (c *Core) advanceEpoch() {
 	if c.recordPresence(); c.isWindowExtended() {
 		epoch = c.absence.extendedEpoch
 	}
+	epoch = max(epoch, c.getActiveConfiguration().FirstEpoch) // The proof ends the old acknowledgments too, whatever the tip shows.
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)
 		if c.header.epoch > 0 {

@@ -46,7 +46,7 @@ type deadline struct {
 // findOmission returns the omission for the first undecided epoch, if that is closed.
 func (c *Core) findOmission(held protocol.TreeHead) omission {
 	epoch, latest := c.tip.NextEpoch, c.tip.LatestCommitment()
-	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() {
+	if epoch >= c.tip.OpenEpoch || !c.tip.IsAggregator(c.self, epoch) || c.isConvicted() || !c.mayReportOverdue() {
 		return omission{}
 	}
 	requiredSize, unknown := c.getRequiredSize(epoch), c.findLargestUnknown(epoch)

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -30,8 +31,8 @@ func (g *Gossip) Code(c *wire.Codec) {
 // and is how a node recovers.
 type Summary struct {
 	AcknowledgmentEpoch uint64
-	// FinalSequence is that of the latest configuration that the sender knows to be final. It may be lower; see getSummarySequence.
-	FinalSequence uint64
+	// ActiveSequence is that of a configuration before which the sender has durably stopped cosigning.
+	ActiveSequence uint64
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
 	// OverflowEpoch, if set, limits IsComplete to the views of earlier epochs.
@@ -40,63 +41,27 @@ type Summary struct {
 	Views []protocol.Checkpoint
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
-	// CommittedSequences name the configurations without a final start that the sender never aborts.
-	CommittedSequences []uint64
-	// PeerCommitSequences name those for which the sender only knows of another member's commit.
-	PeerCommitSequences []uint64
 }
 
 // Code implements wire.Message.
 func (s *Summary) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&s.AcknowledgmentEpoch)
-	c.Uint(&s.FinalSequence)
-	s.codeCompleteness(c)
+	c.Uint(&s.ActiveSequence)
+	c.Bool(&s.IsComplete)
+	hasOverflow := s.OverflowEpoch != nil
+	if c.Bool(&hasOverflow); hasOverflow {
+		s.OverflowEpoch = cmp.Or(s.OverflowEpoch, new(uint64))
+		c.Uint(s.OverflowEpoch)
+	}
 	wire.List(c, &s.Views, maxMessageViews)
 	wire.List(c, &s.Evidence, 1)
 }
 
-// codeCompleteness also codes CommittedSequences and PeerCommitSequences. A summary without them has the layout of earlier releases.
-func (s *Summary) codeCompleteness(c *wire.Codec) {
-	const partial, complete, completeBeforeEpoch, commitOffset, peerCommitOffset = 0, 1, 2, 3, 6
-	completeness := partial
-	if s.IsComplete {
-		if completeness = complete; s.OverflowEpoch != nil {
-			completeness = completeBeforeEpoch
-		}
-	}
-	if len(s.CommittedSequences) > 0 {
-		completeness += commitOffset
-	}
-	if len(s.PeerCommitSequences) > 0 {
-		completeness += peerCommitOffset
-	}
-	completeness = c.Count(completeness, completeBeforeEpoch+commitOffset+peerCommitOffset)
-	codeSequences := func(offset int, sequences *[]uint64) {
-		if completeness < offset {
-			return
-		}
-		completeness -= offset
-		if wire.Uints(c, sequences, protocol.MaxLogConfigurations); len(*sequences) == 0 {
-			c.Failf("summary has an empty list of committed sequences")
-		}
-	}
-	codeSequences(peerCommitOffset, &s.PeerCommitSequences)
-	codeSequences(commitOffset, &s.CommittedSequences)
-	if c.Decoding() {
-		if s.IsComplete, s.OverflowEpoch = completeness != partial, nil; completeness == completeBeforeEpoch {
-			s.OverflowEpoch = new(uint64)
-		}
-	}
-	if completeness == completeBeforeEpoch {
-		c.Uint(s.OverflowEpoch)
-	}
-}
-
 // peerAnswer describes a peer's latest complete summary.
 type peerAnswer struct {
-	header
-	overflowEpoch *uint64
+	epoch, activeSequence uint64
+	overflowEpoch         *uint64
 }
 
 // covers reports whether the summary had all views through epoch.
@@ -124,8 +89,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.getSummaryEpoch(), FinalSequence: c.getSummarySequence(), IsComplete: true, CommittedSequences: slices.Clone(c.startVotes.committedSequences)}
-	summary.PeerCommitSequences = slices.Clone(c.startVotes.peerCommitSequences)
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, IsComplete: true}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -155,15 +119,14 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 	if !hasAnswered || c.tip == nil || (!answer.covers(c.tip.NextEpoch) && !c.hasPeerViews(c.tip.NextEpoch)) {
 		return true
 	}
-	return slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
-		return !answer.hasReached(&configuration) && configuration.FirstEpoch <= c.parameters.OpenEpochAt(c.tipHeight) && !c.hasHandover(c.tip.ListConfigurations(), configuration.FirstEpoch)
+	return slices.ContainsFunc(c.final.Configurations, func(configuration protocol.LogConfiguration) bool {
+		return !answer.hasReached(&configuration) && configuration.Sequence <= c.handover.sequence && !c.hasHandover(c.final.ListConfigurations(), configuration.FirstEpoch)
 	})
 }
 
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
-	answer := peerAnswer{header{epoch: summary.AcknowledgmentEpoch, finalSequence: summary.FinalSequence}, summary.OverflowEpoch}
-	c.receiveStartAnswer(peer, answer.header, summary)
+	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return
@@ -189,18 +152,18 @@ func (c *Core) isRepeatedAnswer(peer protocol.PublicKey, answer peerAnswer) bool
 	if !hasAnswered || c.tip == nil || !c.isRecovered || (previous.overflowEpoch != nil && answer.covers(*previous.overflowEpoch)) {
 		return false
 	}
-	return !slices.ContainsFunc(c.tip.Configurations, func(configuration protocol.LogConfiguration) bool {
+	return !slices.ContainsFunc(c.final.Configurations, func(configuration protocol.LogConfiguration) bool {
 		return answer.hasReached(&configuration) && !previous.hasReached(&configuration)
 	})
 }
 
-// ListPeers returns the other aggregators of every current configuration.
+// ListPeers returns the other aggregators of every current or proposed configuration.
 func (c *Core) ListPeers() (peers []protocol.Endpoint) {
 	if c.tip == nil {
 		return nil
 	}
 	// The latest configuration has the current address of a node that has moved.
-	for _, configuration := range slices.Backward(c.tip.ListConfigurations()) {
+	for _, configuration := range slices.Backward(slices.Concat(c.final.ListConfigurations(), c.tip.ListKnownConfigurations())) {
 		for _, member := range slices.Concat(configuration.AggregatorGroups...) {
 			if member.PublicKey != c.self && !slices.ContainsFunc(peers, func(peer protocol.Endpoint) bool { return peer.PublicKey == member.PublicKey }) {
 				peers = append(peers, member)
@@ -210,18 +173,13 @@ func (c *Core) ListPeers() (peers []protocol.Endpoint) {
 	return peers
 }
 
-// hasReached reports whether a node acknowledges nothing more under the configurations before configuration, on any branch.
-func (h header) hasReached(configuration *protocol.LogConfiguration) bool {
-	return h.epoch >= configuration.FirstEpoch && h.finalSequence >= configuration.Sequence
-}
-
 // hasQuorum reports whether a quorum of group, this node included, has sent a complete summary that satisfies matches.
 func (c *Core) hasQuorum(group protocol.AggregatorGroup, matches func(peerAnswer) bool) bool {
 	answerCount := 0
 	for _, member := range group {
 		answer, hasAnswered := c.peerAnswers[member.PublicKey]
 		if member.PublicKey == c.self {
-			answer, hasAnswered = peerAnswer{header: c.header}, true
+			answer, hasAnswered = peerAnswer{epoch: c.header.epoch, activeSequence: c.handover.sequence}, true
 		}
 		if hasAnswered && (matches == nil || matches(answer)) {
 			answerCount++
@@ -230,48 +188,25 @@ func (c *Core) hasQuorum(group protocol.AggregatorGroup, matches func(peerAnswer
 	return answerCount >= group.Quorum()
 }
 
-// findOwnGroup returns the group from which this node recovers, or nil.
-func (c *Core) findOwnGroup() protocol.AggregatorGroup {
-	// A replaced aggregator recovers too, because the handover counts only answers from after its last epoch.
-	for _, configuration := range slices.Concat(c.final.Configurations, c.tip.ListConfigurations()) {
-		if groupIndex, _, found := configuration.FindAggregator(c.self); found {
-			return configuration.AggregatorGroups[groupIndex]
-		}
-	}
-	return nil
-}
-
 // findRecoveredEpoch returns the highest acknowledgment epoch among the peers,
 // once a quorum of this node's group has answered.
 func (c *Core) findRecoveredEpoch() (epoch uint64, hasQuorum bool) {
 	group := c.findOwnGroup()
-	if c.recoveryGroup = group; group == nil {
+	if group == nil {
 		return 0, false
 	}
 	for _, member := range group {
 		epoch = max(epoch, c.peerAnswers[member.PublicKey].epoch)
 	}
+	// A peer that has seen a later takeover does not count, because this node may have stopped at that one and lost its disk.
+	hasQuorum = c.hasQuorum(group, func(answer peerAnswer) bool { return answer.activeSequence <= c.handover.sequence })
 	// A fork is shallower than k, so no honest peer is further ahead, unless it is new and waits for its first epoch.
-	return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), c.hasQuorum(group, nil)
+	return min(epoch, c.parameters.OpenEpochAt(c.tipHeight+c.parameters.ConfirmationDepth)), hasQuorum
 }
 
 // hasPeerViews reports whether recovery and every handover have brought all views through epoch.
 // A peer's overflowed views arrive as its log's checkpoint, once that contains them.
 func (c *Core) hasPeerViews(epoch uint64) bool {
-	// After a replacement, the handover stands for the recovery, and the old group may be gone.
-	isReplaced := !slices.EqualFunc(c.recoveryGroup, c.findOwnGroup(), func(left, right protocol.Endpoint) bool { return left.PublicKey == right.PublicKey })
-	return c.isRecovered && c.hasHandover(c.tip.ListConfigurations(), epoch) && (isReplaced || c.hasQuorum(c.recoveryGroup, func(answer peerAnswer) bool { return answer.covers(epoch) }))
-}
-
-// hasHandover reports whether this node has the views that the aggregators before those of epoch acknowledged.
-// Only an answer from after their last epoch, and after the replacement is final, contains all of them.
-func (c *Core) hasHandover(configurations []protocol.LogConfiguration, epoch uint64) bool {
-	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
-		for _, group := range configurations[index-1].AggregatorGroups {
-			if !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.hasReached(&configurations[index]) && answer.covers(epoch) }) {
-				return false
-			}
-		}
-	}
-	return true
+	group := c.findGroupIn(*c.tip.ConfigurationAt(epoch))
+	return c.isRecovered && c.hasHandover(c.tip.ListConfigurations(), epoch) && (group == nil || c.hasQuorum(group, func(answer peerAnswer) bool { return answer.covers(epoch) }))
 }

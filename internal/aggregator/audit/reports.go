@@ -32,7 +32,7 @@ func (c *Core) AddCommitment(commitment *protocol.Commitment) {
 }
 
 func (c *Core) listMissingTransactions() []protocol.Transaction {
-	missing := append(c.listMissingEvidence(), c.listMissingAbort()...)
+	missing := c.listMissingEvidence()
 	if !c.isRecovered {
 		return missing
 	}

@@ -36,7 +36,7 @@ func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 	if err := c.checkRecovery(); err != nil {
 		return nil, err
 	}
-	membership, err := c.findMembership()
+	membership, err := c.GetMembership()
 	if err != nil {
 		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}

@@ -11,9 +11,11 @@ import (
 func TestSecondHandoverTakesTheViewsOfTheMiddleGroup(t *testing.T) {
 	c := newCluster(t, 0)
 	first := c.replaceAllMembers()
+	c.reportStarts()
 	last := c.genesis.Log
 	last.Sequence, last.FirstEpoch, last.AggregatorGroups = 2, 2, protocoltest.NewGenesis(3).Log.AggregatorGroups[2:]
 	c.submitTransaction("owner", protocol.Transaction{Configure: &last})
+	c.reportStarts()
 	for range 4 {
 		c.addMember()
 	}

@@ -17,8 +17,9 @@ const (
 	kindBundle       = 'b'
 	kindSuspension   = 'c'
 	kindHeader       = 'h'
+	kindHandover     = 'k'
 	kindSegment      = 's'
-	kindStartVotes   = 't'
+	kindStartVotes   = 't' // of earlier releases; ignored
 	kindView         = 'v'
 	kindOverflowView = 'x'
 	kindReceipt      = 'y'
@@ -32,7 +33,7 @@ const FirstOverflowKey = string(kindOverflowView)
 type header struct {
 	// epoch is the acknowledgment epoch. It never decreases.
 	epoch uint64
-	// finalSequence is the highest configuration sequence in any final state that this node has seen.
+	// finalSequence is only read. Only a takeover ends the signing under a configuration.
 	finalSequence uint64
 	// hasLostViews is only read. The recovery from the peers restores those views, as it does for an empty disk.
 	hasLostViews bool
@@ -124,8 +125,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = &c.header
 	case kindSuspension:
 		value = &c.suspension
-	case kindStartVotes:
-		value = &c.startVotes
+	case kindHandover:
+		value = &c.handover
 	case kindView:
 		value = appendNew(&c.views)
 	case kindBundle:
@@ -134,7 +135,7 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = appendNew(&c.evidence)
 	case kindSegment:
 		value = appendNew(&c.segments)
-	case kindOverflowView, kindReceipt, kindLastHeight:
+	case kindStartVotes, kindOverflowView, kindReceipt, kindLastHeight:
 		return nil
 	default:
 		return errors.New("unknown kind of key")

@@ -53,9 +53,9 @@ func (s *suspensionState) Code(c *wire.Codec) {
 func (c *Core) putSuspension() { c.putValue(string(kindSuspension), &c.suspension) }
 
 func (c *Core) findSuspension() Suspension {
-	membership, err := c.findMembership()
+	membership, err := c.GetMembership()
 	if err == nil && !c.cosigner.hasHandover {
-		c.cosigner.hasHandover = c.hasLastHeads(membership.ConfigurationSequence)
+		c.cosigner.hasHandover = membership.ConfigurationSequence == c.handover.sequence && c.isHandoverComplete()
 	}
 	switch {
 	case c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0):
@@ -66,8 +66,6 @@ func (c *Core) findSuspension() Suspension {
 		return SuspensionRecovering
 	case err != nil:
 		return SuspensionNotMember
-	case c.checkStart() != nil:
-		return SuspensionHandover
 	case !c.cosigner.hasHandover:
 		return SuspensionHandover
 	case c.hasMissingView():

@@ -249,6 +249,7 @@ func TestNewAggregatorsTakeOver(t *testing.T) {
 func TestLateAggregatorsWaitForHandover(t *testing.T) {
 	c := newCluster(t, 0)
 	old := c.replaceAllMembers()
+	c.reportStarts()
 	c.setReplayStopped(true)
 	c.attestView(c.signPaddedView(1), 0, 1, 2)
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
@@ -271,6 +272,7 @@ func TestOtherGroupsClientIsRefused(t *testing.T) {
 	configuration := protocoltest.NewGenesis(2).Log
 	configuration.Sequence, configuration.FirstEpoch = 1, 1
 	c.submitTransaction("owner", protocol.Transaction{Configure: &configuration})
+	c.reportStarts()
 	c.finishEpoch(0)
 	for seed := range byte(8) {
 		client := protocol.PublicKey{seed}
@@ -316,6 +318,7 @@ func (c *cluster) showBranch(m *member, tip, final *contract.LogState) {
 func TestReplacedAggregatorDoesNotAcknowledgeOnABranchWithoutTheReplacement(t *testing.T) {
 	c := newCluster(t, 0)
 	old, unaware := c.replaceAllMembers(), c.getState(0)
+	c.reportStarts()
 	c.finishEpoch(0)
 	requireRefusal := func(description string) {
 		if _, err := old[0].core.CheckClient(protocol.PublicKey{}); !protocol.HasCode(err, protocol.CodeUnavailable) {
@@ -335,6 +338,7 @@ func TestReplacedAggregatorDoesNotAcknowledgeOnABranchWithoutTheReplacement(t *t
 func TestHandoverWaitsUntilTheOldAggregatorsKnowTheReplacement(t *testing.T) {
 	c := newCluster(t, 0)
 	unaware, old := c.getState(0), slices.Clone(c.replaceAllMembers())
+	c.reportStarts()
 	var summaries []*audit.Summary
 	for _, m := range old {
 		c.showBranch(m, unaware, unaware)

@@ -184,7 +184,7 @@ func (c *Core) CheckClient(client protocol.PublicKey) (epoch uint64, err error) 
 		return 0, err
 	}
 	// The tip may be on a branch that lacks a final configuration. The successors would never learn of a view acknowledged there.
-	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client), c.checkStart()); err != nil {
+	if err := cmp.Or(c.checkMembership(c.final, client), c.checkMembership(c.tip, client)); err != nil {
 		return 0, err
 	}
 	return c.header.epoch, nil
@@ -194,8 +194,8 @@ func (c *Core) checkRecovery() error {
 	if !c.isRecovered {
 		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator is recovering its views from its peers")
 	}
-	if sequence := c.final.LatestConfiguration().Sequence; sequence < c.header.finalSequence {
-		return protocol.Errorf(protocol.CodeUnavailable, "the validators show configuration %d, but %d is final", sequence, c.header.finalSequence)
+	if sequence := c.getActiveConfiguration().Sequence; sequence < c.handover.sequence {
+		return protocol.Errorf(protocol.CodeUnavailable, "the final block shows configuration %d, but %d has taken over", sequence, c.handover.sequence)
 	}
 	return nil
 }

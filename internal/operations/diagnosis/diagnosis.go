@@ -71,6 +71,8 @@ type Diagnosis struct {
 	Problems []Problem `json:"problems"`
 	// NextVerdict names whoever delays the next verdict.
 	NextVerdict string `json:"next_verdict"`
+	// Handover says what a change of the log's nodes waits for.
+	Handover string `json:"handover,omitempty"`
 	// DelaySeconds is the time since that epoch's attestation window ended, counted in block intervals.
 	DelaySeconds uint64 `json:"delay_seconds"`
 	// IsLedgerAtFault says that no other party can be blamed for a delay.
@@ -90,6 +92,7 @@ func Diagnose(observation *Observation) *Diagnosis {
 		d.checkServers(observation)
 		d.checkAggregators(observation)
 		d.checkReadiness(observation)
+		d.Handover = describeHandover(observation.Audit.Final)
 	} else if d.checkRestart(observation); !d.IsRestartSafe { // The nodes of the genesis file may have been replaced.
 		d.Restart = "unknown: only the ledger lists the current servers. Restart no ready voter"
 	}

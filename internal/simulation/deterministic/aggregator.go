@@ -41,9 +41,6 @@ type aggregator struct {
 	index    int
 	core     *audit.Core
 	follower *follower
-	// hasFollowedLedger says that the validators have answered since the start. relayedHeight is that of the last final block from a peer.
-	hasFollowedLedger bool
-	relayedHeight     uint64
 	// startMillis is the origin of the core's clock.
 	startMillis uint64
 	selector    *follow.Selector[logSource]
@@ -85,7 +82,6 @@ func (a *aggregator) start() {
 		a.isRunning = false
 	}
 	a.core, a.follower, a.startMillis, a.isRecoveryChecked = core, newFollower(w, a.process), w.nowMillis, false
-	a.hasFollowedLedger, a.relayedHeight = false, 0
 	a.selector, a.peerSources, a.cosigningState = follow.NewSelector[logSource](w.nowMillis, follow.EntryTiming), nil, cosigningState{}
 }
 
@@ -116,8 +112,8 @@ func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
 
 func (a *aggregator) tick() {
 	w := a.world
-	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && update.FinalHeight >= a.relayedHeight && a.step(func() { a.core.UpdateLedger(update) }) {
-		a.peerSources, a.hasFollowedLedger = a.listPeerSources(), true
+	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && a.step(func() { a.core.UpdateLedger(update) }) {
+		a.peerSources = a.listPeerSources()
 		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.cheater.hiddenCommitment) }
 		if w.cheater != nil && slices.ContainsFunc(update.Transactions, isHidden) {
 			w.cheater.isExposed = true

@@ -57,6 +57,8 @@ func (a *aggregator) checkTransactions(transactions [][]byte) {
 		switch report := transaction.Report; {
 		case transaction.Bundle != nil:
 			a.unsignedEpoch = max(a.unsignedEpoch, transaction.Bundle.Epoch+1)
+		case report != nil && report.ProposalStart != nil:
+			a.checkStartReport()
 		case report != nil && report.OK != nil:
 			a.unsignedEpoch = max(a.unsignedEpoch, report.OK.Epoch+1)
 			a.checkOKReport(report.OK.Epoch)

@@ -39,9 +39,7 @@ func (a *aggregator) publishCosignature(cosignature *protocol.Cosignature, suspe
 	if suspension != a.suspension {
 		w.tracef("%s: suspension %q at size %d", a.name, suspension, a.log.size)
 	}
-	if cosignature != nil {
-		w.recordSignature(a.core.GetConfigurationSequence())
-	}
+	a.checkHandover(cosignature)
 	if cosignature != nil && cosignature != a.cosignature && w.cheater != nil {
 		w.cheater.cosignatures = append(w.cheater.cosignatures, *cosignature)
 	}
@@ -135,7 +133,7 @@ func (a *aggregator) recordCause(cause suspensionCause, startMillis uint64) {
 
 // isSuspendedAt reports whether f+1 correct aggregators of each configuration had cause before timeMillis.
 func (w *world) isSuspendedAt(cause suspensionCause, timeMillis uint64) bool {
-	for _, group := range [][]*protocol.PrivateKey{aggregatorKeys[:groupSize], listGroupKeys(w.plan.replacedCount), listGroupKeys(w.plan.correctedCount)} {
+	for _, group := range [][]*protocol.PrivateKey{aggregatorKeys[:groupSize], listGroupKeys(w.plan.replacedCount), listGroupKeys(w.plan.secondReplacedCount)} {
 		holderCount := 0
 		for _, a := range w.aggregators {
 			if startMillis, found := a.causeMillis[cause]; found && startMillis < timeMillis && len(a.lostLogs) == 0 && slices.Contains(group, aggregatorKeys[a.index]) {

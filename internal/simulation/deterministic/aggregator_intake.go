@@ -27,7 +27,6 @@ func (a *aggregator) acknowledge(sent *attestation) (acknowledgment protocol.Ack
 	if w.recordDelivery(sent, a.index, acknowledgment.Epoch); viewErr != nil {
 		return acknowledgment, false
 	}
-	w.recordSignature(acknowledgment.ConfigurationSequence)
 	if acknowledgment.Epoch < unsignedEpoch {
 		w.failf(Rule, "%s acknowledges for epoch %d after it signed for epoch %d", a.name, acknowledgment.Epoch, unsignedEpoch-1)
 	}
@@ -69,7 +68,8 @@ func (a *aggregator) answerBoundary() (protocol.EpochResponse, bool) {
 	}
 	epoch := ledger.EpochAt(tip.header.Height)
 	return protocol.EpochResponse{
-		Epoch: epoch, MillisToBoundary: (ledger.BoundaryHeight(epoch) - tip.header.Height - 1) * ledger.BlockIntervalMillis,
+		Epoch:                 final.getLog().GetBoundaryEpoch(*ledger, tip.header.Height, final.header.Height),
+		MillisToBoundary:      (ledger.BoundaryHeight(epoch) - tip.header.Height - 1) * ledger.BlockIntervalMillis,
 		ConfigurationSequence: final.getLog().LatestConfiguration().Sequence,
 	}, true
 }

@@ -79,6 +79,9 @@ func (b *byzantineAggregator) listReports(update *audit.LedgerUpdate) (transacti
 	if b.postsBundles && tip.NeedsBundle(self, tip.OpenEpoch) && update.TipHeight+2 >= b.world.genesis.Ledger.WindowEndHeight(tip.OpenEpoch) {
 		transactions = append(transactions, protocol.Transaction{Bundle: &protocol.Bundle{BundleSummary: protocol.BundleSummary{Epoch: tip.OpenEpoch}}})
 	}
+	if b.postsHeld && tip.NeedsStart(self) {
+		addReport(protocol.Report{ProposalStart: new(tip.GetProposal().ComputeID())})
+	}
 	if b.postsHeld && tip.GetAggregator(self).Held.Size < latest.Size {
 		addReport(protocol.Report{Held: &latest})
 	}
@@ -125,7 +128,7 @@ func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transactio
 }
 
 func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
-	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, FinalSequence: b.acknowledgedEpoch, IsComplete: true}
+	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, ActiveSequence: b.acknowledgedEpoch, IsComplete: true}
 	if b.forgesEvidence && b.world.main.getSize() > 1 && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}

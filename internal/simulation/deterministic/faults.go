@@ -71,12 +71,7 @@ func (w *world) injectFaults() {
 		w.recordFault(w.plan.faultSlots)
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
 	}
-	if w.getSlot() == w.plan.replacementSlot {
-		w.injectHandoverFaults()
-	}
-	if w.plan.hasFault(faultStalledList) {
-		w.injectStall()
-	}
+	w.injectHandoverFaults()
 	if w.getSlot() == w.plan.listingSlot {
 		for _, a := range w.aggregators {
 			a.loadListing(w.plan.faultSlots - w.getSlot())

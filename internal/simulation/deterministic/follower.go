@@ -23,6 +23,10 @@ type follower struct {
 	seen         map[protocol.Header]bool
 	transactions [][]byte
 	tip, final   *observedBlock
+	// relayed is the highest final block from another node than a validator, and finalSlot the slot in which final last advanced.
+	relayed               *observedBlock
+	finalSlot             uint64
+	hasFollowedValidators bool
 }
 
 func newFollower(w *world, owner *process) *follower {
@@ -37,17 +41,23 @@ func newFollower(w *world, owner *process) *follower {
 func (f *follower) takeUpdate() (audit.LedgerUpdate, bool) {
 	if f.world.step%stepsPerSlot == f.pollStep {
 		f.pollValidators()
+		f.pollTakeover()
 	}
 	if !f.hasReports {
 		return audit.LedgerUpdate{}, false
 	}
 	f.hasReports = false
 	hasNewFinal, hasNewTip := f.refreshFinal(), f.refreshTip()
+	f.hasFollowedValidators = f.hasFollowedValidators || hasNewFinal || hasNewTip
+	if hasNewFinal = f.adoptRelayed() || hasNewFinal; hasNewFinal {
+		f.finalSlot = f.world.getSlot()
+	}
 	if f.tip == nil || f.final == nil || (!hasNewFinal && !hasNewTip && len(f.transactions) == 0) {
 		return audit.LedgerUpdate{}, false
 	}
 	update := audit.LedgerUpdate{
 		TipHeight: f.tip.header.Height, FinalHeight: f.final.header.Height, Tip: f.tip.getLog(), Final: f.final.getLog(), Transactions: f.transactions,
+		FinalProof: &api.FinalState{Proof: protocol.FinalityProof{Header: f.final.header, Descendants: []protocol.Header{f.tip.header}}},
 	}
 	f.transactions = nil
 	return update, true

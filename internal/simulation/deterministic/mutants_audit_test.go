@@ -55,7 +55,7 @@ var quorumMutants = map[string]mutant{
 // auditMutants each remove one of the aggregator's rules of storage and recovery.
 var auditMutants = map[string]mutant{
 	"aggregator_does_not_sync":   {Detection, []patch{{auditPath + "storage.go", "c.effects.Sync = true", ""}}},
-	"aggregator_skips_recovery":  {Detection, []patch{{auditPath + "peers.go", "c.hasQuorum(group, nil)", "true"}, {auditPath + "peers.go", "(isReplaced || ", "(true || isReplaced || "}}},
+	"aggregator_skips_recovery":  {Detection, []patch{{auditPath + "peers.go", ")), hasQuorum", ")), true"}, {auditPath + "peers.go", "(group == nil || ", "(true || "}}},
 	"C1_ignores_recovered_views": {Confirmation, []patch{{auditPath + "cosign.go", "\t\topened.suspensionMillis = 0\n", ""}}},
 	"ok_with_overflowed_views":   {Detection, []patch{{auditPath + "reports.go", "(len(c.segments) == 0 || c.segments[0].epoch > epoch)", "true"}}},
 }

@@ -37,7 +37,6 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 	}{
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants},
 		{WorkloadFaults, stagingMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
-		{WorkloadCorrection, correctionMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })

@@ -133,9 +133,6 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 	}
 	w := o.world
 	o.finalChain, o.finalRecords = append(o.finalChain, block), append(o.finalRecords, block.records...)
-	if block.getLog().IsCorrectable() && !block.parent.getLog().IsCorrectable() {
-		w.countEvent("aborted list")
-	}
 	for _, data := range block.records {
 		switch record := decodeRecord(data); {
 		case record.Log != w.identity.ID:
@@ -152,11 +149,8 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 			}
 		case record.Configuration != nil:
 			w.tracef("the replacement from epoch %d is final", record.Configuration.FirstEpoch)
-			if record.Configuration.FirstEpoch <= o.finalConfigurations[len(o.finalConfigurations)-1].FirstEpoch {
-				w.countEvent("corrected list")
-			}
 			o.finalConfigurations = append(o.finalConfigurations, *record.Configuration)
-			w.checkCorrections()
+			w.checkSchedule(block, record.Configuration)
 		case record.Conviction != nil:
 			w.countEvent("evidence " + record.Conviction.Evidence.Kind())
 			if served, _ := record.Conviction.Evidence.Observations(); served != nil && served.Key == recordKey {
@@ -214,10 +208,8 @@ func describeBody(t *protocol.Transaction) string {
 		return "retire"
 	case t.Evidence != nil:
 		return t.Evidence.Kind()
-	case t.Report.Start != nil:
-		return fmt.Sprintf("start(sequence=%d)", t.Report.Start.Sequence)
-	case t.Report.Abort != nil:
-		return fmt.Sprintf("abort(sequence=%d)", t.Report.Abort.Sequence)
+	case t.Report.ProposalStart != nil:
+		return "start"
 	case t.Report.OK != nil:
 		return fmt.Sprintf("ok(epoch=%d,size=%d)", t.Report.OK.Epoch, t.Report.OK.Commitment.Size)
 	case t.Report.Overdue != nil:

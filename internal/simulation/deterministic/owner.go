@@ -1,19 +1,19 @@
 package deterministic
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// owner replaces plan.replacedCount aggregators, from plan.replacementSlot on and as early as the contract allows.
-// In WorkloadCorrection it also corrects each list that is aborted.
+// owner proposes to replace plan.replacedCount aggregators from plan.replacementSlot on, as early as the contract allows.
+// From plan.secondListSlot on it proposes a second list, which replaces the first one or follows it.
 type owner struct {
 	*process
 	world      *world
 	follower   *follower
 	reconciler *poster.Reconciler
-	// correctionSlot is the first in which the owner may correct the current list.
-	correctionSlot uint64
 }
 
 func addOwner(w *world) {
@@ -26,26 +26,31 @@ func (o *owner) start() {
 	o.follower, o.reconciler = newFollower(o.world, o.process), poster.NewReconciler(o.world.ledgerID, o.world.identity.ID, ownerKey)
 }
 
+// getIntendedGroup returns the owner's current list.
+func (w *world) getIntendedGroup() protocol.AggregatorGroup {
+	if w.plan.secondListSlot > 0 && w.getSlot() >= w.plan.secondListSlot {
+		return listEndpoints(listGroupKeys(w.plan.secondReplacedCount)...)
+	}
+	return listEndpoints(listGroupKeys(w.plan.replacedCount)...)
+}
+
 func (o *owner) tick() {
 	w := o.world
 	update, hasUpdate := o.follower.takeUpdate()
 	if !hasUpdate || w.getSlot() < w.plan.replacementSlot {
 		return
 	}
-	if !update.Final.IsCorrectable() || !update.Tip.IsCorrectable() {
-		o.correctionSlot = w.getSlot() + w.plan.correctionDelaySlots + 1
-	}
-	latest, replacedCount, configuration := update.Tip.LatestConfiguration(), w.plan.correctedCount, w.genesis.Log
-	configuration.Sequence, configuration.FirstEpoch = latest.Sequence+1, max(w.genesis.Ledger.EpochAt(update.TipHeight+1), latest.FirstEpoch)+1
-	switch {
-	case latest.Sequence == 0:
-		replacedCount = w.plan.replacedCount
-	case latest.Sequence == 1 && w.plan.schedulesSecondList:
-	case w.plan.hasFault(faultStalledList) && w.getSlot() >= o.correctionSlot:
-		configuration.FirstEpoch = update.Tip.NextEpoch
-	default:
+	known, configuration := update.Tip.ListKnownConfigurations(), w.genesis.Log
+	if slices.Equal(known[len(known)-1].AggregatorGroups[0], w.getIntendedGroup()) {
 		return
 	}
-	configuration.AggregatorGroups = []protocol.AggregatorGroup{listEndpoints(listGroupKeys(replacedCount)...)}
+	if update.Tip.GetProposal() != nil {
+		w.countEvent("replaced proposal")
+	} else if len(known) > 1 {
+		w.countEvent("proposal during a handover")
+	}
+	configuration.Sequence = update.Tip.LatestConfiguration().Sequence + 1
+	configuration.FirstEpoch = update.Tip.GetEarliestFirstEpoch(w.genesis.Ledger.EpochAt(update.TipHeight + 1))
+	configuration.AggregatorGroups = []protocol.AggregatorGroup{w.getIntendedGroup()}
 	w.submitTransactions(o.process, o.reconciler.Reconcile(update.TipHeight, update.FinalHeight, []protocol.Transaction{{Configure: &configuration}}))
 }

@@ -45,9 +45,6 @@ type plan struct {
 	// replacedCount aggregators, those at the group's highest indexes, are replaced during the run.
 	replacedCount   int
 	replacementSlot uint64
-	// In replacementSlot, finality pauses for finalityPauseSlots, and the new members may load a listing.
-	finalityPauseSlots     uint64
-	newMembersLoadListings bool
 
 	cheat     cheat
 	cheatSlot uint64
@@ -91,7 +88,7 @@ type plan struct {
 	clientsLeave bool
 	bounds
 	clusterPlan
-	correctionPlan
+	handoverPlan
 }
 
 // directedSeedPeriod is the number of consecutive seeds of which four have a schedule that is aimed at one rule.
@@ -150,10 +147,6 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.scheduleHandover(random)
 		return p
 	}
-	if workload == WorkloadCorrection {
-		p.scheduleCorrection(random)
-		return p
-	}
 	if workload == WorkloadAudit {
 		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
 		return p
@@ -208,7 +201,7 @@ func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 
 
 // isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or from more than one aggregator.
 func (p *plan) isServerAccountable() bool {
-	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() && kind != faultStalledList })
+	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() && kind != faultHandover })
 }
 
 // listGroupKeys returns the first group with its last replacedCount members replaced.

@@ -22,16 +22,17 @@ const (
 	WorkloadConfirmation Workload = "confirmation"
 	// WorkloadAudit has the schedules for the aggregator's rules of storage and recovery.
 	WorkloadAudit Workload = "audit"
-	// WorkloadHandover replaces aggregators while finality pauses. No seed selects it by default.
+	// WorkloadHandover replaces aggregators during ledger outages, forks and losses of disks.
 	WorkloadHandover Workload = "handover"
-	// WorkloadCorrection posts a list whose new members fail, and corrects it. No seed selects it by default.
-	WorkloadCorrection Workload = "correction"
 )
 
-// selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11.
+// selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
 func selectWorkload(seed uint64) Workload {
 	if seed%11 == 10 {
 		return WorkloadAudit
+	}
+	if seed%11 == 4 {
+		return WorkloadHandover
 	}
 	return []Workload{WorkloadAdversary, WorkloadCluster, WorkloadConfirmation, WorkloadFaults, WorkloadFaults}[seed%5]
 }

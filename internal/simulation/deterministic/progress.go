@@ -65,8 +65,8 @@ func (w *world) findMissingProgress() string {
 	switch {
 	case uint64(len(verdicts)) <= lastEpoch:
 		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
-	case w.plan.replacedCount > 0 && final.Configurations[0].Sequence == 0:
-		return "the replacement is not in force"
+	case w.findMissingHandover() != "":
+		return w.findMissingHandover()
 	case isHonest && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
 		return "the honest server is not consistent"
 	case w.needsFinalConfirmation():
@@ -89,13 +89,10 @@ func (w *world) findMissingConviction() string {
 	if !isConvicted && s.isExposed && w.faults.lostAggregator == nil {
 		return "a commitment to a side branch is not convicted"
 	}
-	replacedCount := w.plan.replacedCount
-	if w.observer.getFinal().getLog().LatestConfiguration().Sequence > 1 {
-		replacedCount = w.plan.correctedCount
-	}
 	// A server that gives every aggregator the side branch withholds its main log.
 	servesMain := !s.cheat.splitsAggregators || slices.ContainsFunc(w.aggregators, func(a *aggregator) bool {
-		return !s.isTargeted[a.index] && slices.Contains(listGroupKeys(replacedCount), aggregatorKeys[a.index]) && !a.isRemoved
+		_, _, isMember := w.observer.getFinal().getLog().LatestConfiguration().FindAggregator(aggregatorKeys[a.index].Public())
+		return !s.isTargeted[a.index] && isMember && !a.isRemoved
 	})
 	isExposed := func(view protocol.Checkpoint) bool {
 		return w.isCheated([]protocol.Checkpoint{view}) && ((servesMain && view.Size <= w.main.checkpoint.Size) || !w.plan.hasTactic(tacticRefuseProbes))

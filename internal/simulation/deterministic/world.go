@@ -119,8 +119,7 @@ type world struct {
 	cheatedEpochs        map[uint64]bool
 	confirmedOperations  []*operation
 	hasFinalConfirmation bool
-	// signedSequences name the configurations under which a correct aggregator has acknowledged or cosigned.
-	signedSequences []uint64
+	handover             handoverRecord
 	// convictionHeight, unless it is 0, is the height of the final block that must have a conviction.
 	convictionHeight uint64
 	// mutations has every write by the hash of its value. lastMutation is the last one in the first checkedSize entries of the main log.
