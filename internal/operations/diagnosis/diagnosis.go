@@ -40,7 +40,6 @@ var (
 	verdictLate         = Kind{"verdict_late", Critical, "A verdict is late", "No verdict"}
 	retired             = Kind{"retired", Critical, "The log is retired and has no successor", "Retired"}
 	noConfirmation      = Kind{"no_confirmation", Critical, "Operations are not confirmed", "No confirmations"}
-	notSaved            = Kind{"not_saved", Critical, "Writes are not saved", "Not saved"}
 	valuesLost          = Kind{"values_lost", Critical, "The provider has lost values", "Lost values"}
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
@@ -54,7 +53,7 @@ var (
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
 	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, unverified, verdictLate, retired,
-	noConfirmation, notSaved, valuesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
+	noConfirmation, valuesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
 }
 
 // Problem is one finding.

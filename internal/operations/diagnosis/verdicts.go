@@ -36,27 +36,10 @@ func (d *Diagnosis) checkVerdicts(o *Observation) {
 		d.addProblemf(convicted, "its own signatures prove a violation; final convictions: %d", final.ConvictionCount)
 	} else if status != nil && status.Unverified {
 		d.addProblemf(unverified, "the server has not accounted for epoch %d", status.DecidedEpochs-1)
-	} else if !o.Audit.Tip.Retired && !d.IsLedgerAtFault {
-		d.checkSaving(o)
 	}
 	if final.Retired {
 		d.addProblemf(retired, "generation %d takes no writes until the migration is complete", final.Descriptor().Generation)
 	}
-}
-
-// checkSaving finds entries of decided epochs that are not saved, because a consistent verdict does not wait for values.
-func (d *Diagnosis) checkSaving(o *Observation) {
-	tip, requiredSize := o.Audit.Tip, o.Audit.Final.RequiredSize
-	if tip.Progress.Saved.Size >= requiredSize {
-		return
-	}
-	var lackingURLs urlList
-	for _, member := range tip.Configurations[0].AggregatorGroups[0] {
-		if tip.GetAggregator(member.PublicKey).Held.Size < requiredSize {
-			lackingURLs = append(lackingURLs, member.URL)
-		}
-	}
-	d.addProblemf(notSaved, "%d entries of decided epochs are not saved; these aggregators lack values or have not verified theirs: %s", requiredSize-tip.Progress.Saved.Size, lackingURLs)
 }
 
 func (o *Observation) describeNextVerdict() string {

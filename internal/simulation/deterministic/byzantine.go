@@ -179,7 +179,7 @@ func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(
 	}
 	if b.answers {
 		cosignature := b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), head)[0]
-		respond(&api.CosignResponse{ReplayedSize: source.size, ValuesSize: source.size, Cosignature: &cosignature})
+		respond(&api.CosignResponse{ReplayedSize: source.size, Cosignature: &cosignature})
 	}
 }
 
