@@ -120,7 +120,6 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return relayed, nil
 		}),
-		protocol.RouteRelayValues: m.newValueHandler(),
 		protocol.RouteRelayBoundary: handleMessage(func(nonce *protocol.Hash) (wire.Message, error) {
 			if !m.relays {
 				return nil, errMockRefusal

@@ -66,7 +66,7 @@ func (c *Client) getPolicy(ctx context.Context) ConfirmationPolicy {
 func (c *Client) GetConfirmedOperation() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.limitConfirmedOperation(c.session.GetConfirmedOperation())
+	return c.session.GetConfirmedOperation()
 }
 
 // queryConfirmation asks the provider, unless another client of the Network has the confirmation of the same view.

@@ -83,8 +83,6 @@ type auditedLog struct {
 	relayedStatus sharedFetch[struct{}]
 	// confirmations maps a recent view to the *protocol.DetachedConfirmation that a client has verified.
 	confirmations sync.Map
-	// valuesSize is the largest size of the cosigned log whose values 2f+1 aggregators are known to have.
-	valuesSize atomic.Uint64
 
 	mutex    sync.Mutex
 	progress protocol.Progress

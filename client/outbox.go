@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
@@ -15,16 +16,15 @@ const commitRetryDelay = time.Second
 // outboxDriver connects the outbox core to the goroutines that wait on it. The client's mutex guards it.
 type outboxDriver struct {
 	*outbox.Outbox
-	// wakeups has a channel, to be closed, for each call that is in a wait step. The nil call is runResendLoop.
-	wakeups map[*outbox.Call]chan struct{}
-	// retryStops has the function that ends the confirmation retries of each running call under ConfirmationRequire.
-	retryStops map[*outbox.Call]context.CancelFunc
-	// sendStops has the function that ends the request of each running send.
-	sendStops map[*outbox.Step]context.CancelCauseFunc
+	// calls has the running calls, which includes outbox.Background while a goroutine resends.
+	calls      map[outbox.CallID]*outboxCall
+	lastCallID outbox.CallID
+	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
+	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
-	events                   []WriteStatus
-	changed                  chan struct{}
-	isNotifying, isResending bool
+	events      []WriteStatus
+	changed     chan struct{}
+	isNotifying bool
 	// notifierDone is not nil while runNotifier runs, and is closed at its end.
 	notifierDone chan struct{}
 	// isResendAllowed overrides Options.ManualResend.
@@ -40,12 +40,14 @@ type outboxDriver struct {
 // The caller of each function in this file holds the client's mutex, unless its comment says otherwise.
 
 func (c *Client) createOutbox() {
-	if c.outbox == nil {
-		config := outbox.Config{Limits: outbox.DefaultLimits(), Log: c.log.Log, SigningKey: c.options.SigningKey, Seed: protocol.GenerateHash(), HasStore: c.journal != nil}
-		config.MaxBytes = c.options.MaxOutboxBytes
-		c.outbox = &outboxDriver{Outbox: outbox.New(config), wakeups: map[*outbox.Call]chan struct{}{}, retryStops: map[*outbox.Call]context.CancelFunc{}}
-		c.outbox.uptimeOrigin, c.outbox.sendStops = c.readUptimeOrigin(), map[*outbox.Step]context.CancelCauseFunc{}
+	if c.outbox != nil {
+		return
 	}
+	config := outbox.Config{Limits: outbox.DefaultLimits(), Log: outbox.NewLog(c.log.Log), HasStore: c.journal != nil}
+	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
+		config.SetSigningKey(c.log.Log, c.options.SigningKey)
+	}
+	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin()}
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.
@@ -56,19 +58,31 @@ func (c *Client) readUptimeOrigin() time.Time {
 func (c *Client) detectSuspension() {
 	previous := c.outbox.uptimeOrigin
 	if c.outbox.uptimeOrigin = c.readUptimeOrigin(); c.outbox.uptimeOrigin.Sub(previous) > time.Second {
-		c.outbox.RecordSuspension(routing.ReadUptime())
+		c.handleOutboxEvent(outbox.ClockSuspended{})
 	}
 }
 
-// refreshVersion lets a writer's own reads spare its next write a version read. o may be nil.
-func (o *outboxDriver) refreshVersion(key string, version uint64) {
-	if o != nil {
-		o.ObserveVersion(key, version, routing.ReadUptime())
+// refreshVersion lets a writer's own reads spare its next write a version read.
+func (c *Client) refreshVersion(key string, version uint64) {
+	if c.outbox != nil {
+		c.handleOutboxEvent(outbox.VersionRead{Key: key, Version: version})
 	}
 }
 
-func (c *Client) applyOutboxEffects() {
-	o, effects := c.outbox, c.outbox.TakeEffects()
+// recordConfirmedWrites passes on the confirmations that have arrived after their calls returned.
+func (c *Client) recordConfirmedWrites() {
+	if o := c.outbox; o != nil && o.AwaitsConfirmation() {
+		if operation := c.session.GetConfirmedOperation(); operation > o.confirmedOperation {
+			o.confirmedOperation = operation
+			c.handleOutboxEvent(outbox.OperationsConfirmed{Operation: operation})
+		}
+	}
+}
+
+// handleOutboxEvent applies the effects of event, except those that answer a Poll or a Collect.
+func (c *Client) handleOutboxEvent(event outbox.Event) outbox.Effects {
+	o := c.outbox
+	effects := o.Handle(routing.ReadUptime(), event)
 	for _, value := range effects.Values {
 		c.journal.put(valuePrefix, value.Sequence, value.Bytes)
 	}
@@ -80,44 +94,23 @@ func (c *Client) applyOutboxEffects() {
 			c.journal.put(valuePrefix, record.Sequence, nil)
 		}
 	}
-	for index := range effects.Events {
+	for index := range effects.Reports {
 		if o.wakeWatchers(); c.options.OnWriteState != nil {
-			o.events = append(o.events, c.newWriteStatus(&effects.Events[index]))
+			o.events = append(o.events, newWriteStatus(&effects.Reports[index]))
 		}
 	}
-	for _, call := range effects.Woken {
-		o.wakeCall(call)
+	for _, id := range effects.Aborted {
+		o.calls[id].abortSend(errSendAborted)
 	}
-	if effects.NeedsResend {
-		c.startResending()
+	for _, id := range effects.RetriesStopped {
+		o.calls[id].stopRetries()
 	}
-}
-
-// registerCall takes a new call. One that needs no confirmation ends the retries of the earlier calls of its keys, because it waits for them.
-func (o *outboxDriver) registerCall(call *outbox.Call, policy ConfirmationPolicy, stopRetries context.CancelFunc) {
-	if policy == ConfirmationRequire {
-		o.retryStops[call] = stopRetries
-		return
-	}
-	for earlier, stopEarlier := range o.retryStops {
-		if earlier.SharesKey(call) {
-			stopEarlier()
-			delete(o.retryStops, earlier)
+	for _, id := range effects.Woken {
+		if o.calls[id].wake(); id == outbox.Background {
+			c.startResending()
 		}
 	}
-}
-
-func (o *outboxDriver) stopIfWithdrawn(step *outbox.Step) {
-	if step.HasWithdrawnWrite() {
-		o.sendStops[step](errSendStopped)
-	}
-}
-
-func (o *outboxDriver) wakeCall(call *outbox.Call) {
-	if wakeup := o.wakeups[call]; wakeup != nil {
-		close(wakeup)
-		delete(o.wakeups, call)
-	}
+	return effects
 }
 
 func (o *outboxDriver) wakeWatchers() {
@@ -127,13 +120,17 @@ func (o *outboxDriver) wakeWatchers() {
 	}
 }
 
-// changeOutbox calls change with the mutex held, and applies its effects. It takes the mutex.
+// changeOutbox calls change with the mutex held. It takes the mutex.
 func (c *Client) changeOutbox(change func(*outboxDriver)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.createOutbox()
 	change(c.outbox)
-	c.applyOutboxEffects()
+}
+
+// updateOutbox is handleOutboxEvent, but takes the mutex.
+func (c *Client) updateOutbox(event outbox.Event) {
+	c.changeOutbox(func(*outboxDriver) { c.handleOutboxEvent(event) })
 }
 
 // commitOutbox makes the changes durable, and then calls OnWriteState for each event, in order and one at a time. It takes the mutex.
@@ -167,17 +164,16 @@ func (c *Client) reportStoredEvents() {
 
 // finishOutboxCommit reports the result of a commit with the first changeCount changes. The caller also holds the commit mutex.
 func (c *Client) finishOutboxCommit(changeCount uint64, err error) {
-	defer c.applyOutboxEffects()
-	o := c.outbox
 	if err == nil {
-		o.FinishCommit(changeCount)
+		c.handleOutboxEvent(outbox.Committed{ChangeCount: changeCount})
 		return
 	}
 	// A commit can fail after its changes have reached the Store, as when the final sync fails.
-	o.FailCommit(err, func(sequence uint64) bool {
+	o := c.outbox
+	c.handleOutboxEvent(outbox.CommitFailed{Err: err, AbsentSequences: slices.DeleteFunc(o.ListUnstored(), func(sequence uint64) bool {
 		record, err := c.journal.store.Get(formatKey(writePrefix, sequence))
 		return record != nil || err != nil
-	})
+	})})
 	if !o.isCommitScheduled && !c.closed {
 		o.isCommitScheduled = true
 		time.AfterFunc(commitRetryDelay, func() {
@@ -229,24 +225,25 @@ func (c *Client) waitForNotifier(ctx context.Context) {
 	}
 }
 
-// loadWrites runs before the client is shared, so it needs no mutex.
-func (c *Client) loadWrites() error {
-	return scanMessages(c.options.Store, writePrefix, func(record *outbox.Record) error {
-		c.createOutbox()
-		c.outbox.Restore(*record)
-		if record.Receipt != (outbox.Receipt{}) && !record.IsArchived && c.outbox.progressApplied == nil {
-			c.outbox.progressApplied = make(chan struct{})
-		}
+func (c *Client) loadWrites() (records []outbox.Record, err error) {
+	err = scanMessages(c.options.Store, writePrefix, func(record *outbox.Record) error {
+		records = append(records, *record)
 		return nil
 	})
+	return records, err
 }
 
-// resumeWrites starts the background work for writes that were loaded from the Store.
-func (c *Client) resumeWrites() {
-	if c.outbox != nil {
-		c.log.addWriter(c, 0)
-		c.applyOutboxEffects()
+// resumeWrites starts the background work for the records of the Store.
+func (c *Client) resumeWrites(records []outbox.Record) {
+	if len(records) == 0 {
+		return
 	}
+	c.createOutbox()
+	if slices.ContainsFunc(records, func(record outbox.Record) bool { return record.Receipt != outbox.Receipt{} && !record.IsArchived }) {
+		c.outbox.progressApplied = make(chan struct{})
+	}
+	c.log.addWriter(c, 0)
+	c.handleOutboxEvent(outbox.Load{Records: records})
 }
 
 // waitForCapacity keeps the writes of earlier sessions, which may be covered by now, from causing ErrOutboxFull. It takes the mutex.
@@ -267,11 +264,13 @@ func (c *Client) waitForCapacity(ctx context.Context, mutations []outbox.Mutatio
 	}
 }
 
-// resetWrites makes every write that the previous log held pending in its successor.
-func (c *Client) resetWrites() {
+// moveWrites moves the outbox from previous to the client's log.
+func (c *Client) moveWrites(previous *auditedLog) {
 	if c.outbox != nil {
-		c.outbox.StartSuccessorLog(c.log.Log)
-		c.applyOutboxEffects()
+		c.log.addWriter(c, 0)
+		c.handleOutboxEvent(outbox.LogReplaced{
+			Log: outbox.NewLog(c.log.Log), KeepsConfirmedWrites: c.log.KeepsConfirmedWrites(previous.Generation), SavedSize: previous.getProgress().Saved.Size,
+		})
 	}
 }
 
@@ -279,8 +278,8 @@ func (c *Client) stopWrites() {
 	if o := c.outbox; o != nil {
 		c.log.removeWriter(c)
 		o.wakeWatchers()
-		for call := range o.wakeups {
-			o.wakeCall(call)
+		for _, call := range o.calls {
+			call.wake()
 		}
 	}
 }
@@ -303,7 +302,15 @@ func (c *Client) applyProgress(log *auditedLog, progress protocol.Progress, stat
 		if c.checkResponseLog(log) != nil {
 			return
 		}
-		o.ApplyProgress(func(receipt outbox.Receipt) outbox.State { return outbox.State(states[WriteReceipt(receipt)]) }, progress.ConsistentSize)
+		event := outbox.Progress{SavedSize: progress.Saved.Size, ConsistentSize: progress.ConsistentSize}
+		for write := range o.ListWrites() { // states also has the receipts of the Network's other clients.
+			if state := states[WriteReceipt(write.Receipt)]; state == WriteSaved {
+				event.SavedReceipts = append(event.SavedReceipts, write.Receipt)
+			} else if state == WriteDropped {
+				event.DroppedReceipts = append(event.DroppedReceipts, write.Receipt)
+			}
+		}
+		c.handleOutboxEvent(event)
 		if o.progressApplied != nil && progress.Saved.Size > 0 { // A failed first poll has no saved head.
 			close(o.progressApplied)
 			o.progressApplied = nil
@@ -314,7 +321,7 @@ func (c *Client) applyProgress(log *auditedLog, progress protocol.Progress, stat
 				c.recordViolation("a final commitment contradicts its receipt of a write")
 			}
 			// A dropped write is tracked too, to be resubmitted as soon as the log has a successor.
-			isTracking = isTracking || write.Receipt.Log == log.ID
+			isTracking = isTracking || write.Receipt != outbox.Receipt{}
 		}
 		if !isTracking {
 			log.removeWriter(c)
@@ -329,17 +336,17 @@ func (c *Client) ListWrites() (statuses []WriteStatus) {
 	defer c.mutex.Unlock()
 	if c.outbox != nil {
 		for write := range c.outbox.ListWrites() {
-			statuses = append(statuses, c.newWriteStatus(write))
+			statuses = append(statuses, newWriteStatus(write))
 		}
 	}
 	return statuses
 }
 
-func (c *Client) newWriteStatus(write *outbox.Status) WriteStatus {
+func newWriteStatus(write *outbox.Status) WriteStatus {
 	status := WriteStatus{
 		Key: write.Write.Key, Version: write.Write.Version, State: WriteState(write.State), ValueHash: write.Write.ValueHash,
 		OperationID: write.Write.OperationID, Receipt: WriteReceipt(write.Receipt), Operation: write.Operation,
-		Confirmed: (write.IsConfirmed && write.State == outbox.Receipted && c.network.hasDurableValue(write)) || write.State == outbox.Saved, Replacement: write.IsReplacement,
+		Confirmed: (write.IsConfirmed && write.State == outbox.Receipted) || write.State == outbox.Saved, Replacement: write.IsReplacement,
 	}
 	if write.Problem != nil {
 		status.Reason = write.Problem.Error()

@@ -122,7 +122,7 @@ func (c *Client) findLatestRegistration(ctx context.Context, key string) (latest
 		}
 	})
 	err = c.readRecords(ctx, []string{key}, func(_ string, record *protocol.Write, _ *readExchange) {
-		if c.outbox.refreshVersion(key, record.GetVersion()); record.GetVersion() >= latest.GetVersion() {
+		if c.refreshVersion(key, record.GetVersion()); record.GetVersion() >= latest.GetVersion() {
 			latest, isPending = record, false
 		}
 	})

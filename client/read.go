@@ -65,7 +65,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 	}, func(exchange *readExchange) {
 		for index, item := range items {
 			items[index].Confirmed = exchange.isConfirmed
-			c.outbox.refreshVersion(item.Key, item.Version)
+			c.refreshVersion(item.Key, item.Version)
 		}
 	})
 }

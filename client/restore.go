@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -28,17 +29,19 @@ func (i *identity) Code(c *wire.Codec) {
 func (c *Client) restore() error {
 	c.journal = &journal{store: c.options.Store}
 	var stored session.Stored
-	loadSession := func() error { return c.loadSession(&stored) }
-	for _, load := range []func() error{loadSession, c.loadWrites} {
-		if err := load(); err != nil {
-			return addStorePath(c.options.Store, err)
-		}
+	var writes []outbox.Record
+	err := c.loadSession(&stored)
+	if err == nil {
+		writes, err = c.loadWrites()
+	}
+	if err != nil {
+		return addStorePath(c.options.Store, err)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.session.Restore(c.readClock(), stored)
 	c.journal.saveStatus(c.session.GetLog())
-	c.resumeWrites()
+	c.resumeWrites(writes)
 	c.followDirectory()
 	c.applyEffects()
 	return nil

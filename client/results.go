@@ -64,8 +64,8 @@ const (
 	// WriteFailed was pending and is proven never to apply: another write took
 	// its version or that of an earlier pending write, its publisher's registration changed first, or it was canceled.
 	WriteFailed WriteState = "failed"
-	// WriteSuperseded may or may not have been applied: the entry of a version that it may hold is pruned or beyond
-	// the search. After a restart, those include the lower versions that a queued write could have got.
+	// WriteSuperseded may or may not have been applied: no node of the current log retains the entry of a version that it may hold.
+	// After a restart, those include the lower versions that a queued write could have got.
 	WriteSuperseded WriteState = "superseded"
 	// WriteWithdrawn is no longer sent, because it was canceled, or refused as too large or for lack of space. A server that
 	// kept it can apply it until its key has another version, which [Client.CancelWrite] brings about.
@@ -77,7 +77,7 @@ type WriteStatus struct {
 	Key     string     `json:"key"`
 	Version uint64     `json:"version"`
 	State   WriteState `json:"state"`
-	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log and sign for its values, or that the write is saved.
+	// Confirmed says that this Client saw 2f+1 aggregators cosign the receipt's log, or that the write is saved.
 	Confirmed bool `json:"confirmed"`
 	// Replacement says that CancelWrite made this write, to take the version of a canceled one.
 	Replacement bool `json:"replacement,omitempty"`

@@ -50,6 +50,7 @@ func (c *Client) applyEffects() {
 		go func() { _, _ = c.deliverAll(c.network.ctx, deliveries) }() // the core retries what fails
 	}
 	c.setTimer(effects.TickAt)
+	c.recordConfirmedWrites()
 }
 
 func (c *Client) setTimer(tickAt time.Duration) {
@@ -81,10 +82,10 @@ func (c *Client) followDirectory() {
 	}
 	c.session.UpdateLog(c.readClock(), status)
 	c.journal.saveStatus(status)
-	if current != c.log {
-		c.log.removeWriter(c)
+	if previous := c.log; current != previous {
+		previous.removeWriter(c)
 		c.log = current
-		c.resetWrites()
+		c.moveWrites(previous)
 	}
 	c.applyEffects()
 }

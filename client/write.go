@@ -50,17 +50,9 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 	}
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
-		call, cause := c.runWriteCall(ctx, valid[:count])
-		commitCtx, cancel := withDefaultTimeout(ctx)
-		commitErr := c.awaitOutboxCommit(commitCtx)
-		cancel()
-		c.confirmCallValues(ctx, call.Results)
-		for position := range call.Results {
-			result := c.newWriteResult(&call.Results[position], commitErr)
-			if result.Err == nil && result.State == WriteReceipted && c.getPolicy(ctx) == ConfirmationRequire {
-				result.Confirmed = call.Results[position].IsConfirmed // confirmCallValues has checked its value, perhaps before a successor log began.
-			}
-			results[indexes[position]] = result
+		submitted, cause := c.submitMutations(ctx, valid[:count])
+		for position := range submitted {
+			results[indexes[position]] = WriteResult{WriteStatus: newWriteStatus(&submitted[position].Status), Err: submitted[position].Err}
 		}
 		if valid, indexes = valid[count:], indexes[count:]; errors.Is(cause, ErrUnavailable) {
 			for _, index := range indexes {
@@ -74,27 +66,35 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 
 func copyMutation(mutation Mutation) outbox.Mutation {
 	copied := outbox.Mutation{Key: mutation.Key, Value: bytes.Clone(mutation.Value), IsConditional: mutation.Conditional, ExpectedVersion: mutation.ExpectedVersion}
-	if !mutation.Delete {
+	if copied.OperationID = generateOperationID(); !mutation.Delete {
 		copied.ValueHash = protocol.HashBytes(copied.Value)
 	}
 	return copied
 }
 
-// newWriteResult converts result. commitErr is that of a commit after its call ended.
-func (c *Client) newWriteResult(result *outbox.Result, commitErr error) WriteResult {
-	converted := WriteResult{WriteStatus: c.newWriteStatus(&result.Status), Err: result.Err}
-	if commitErr == nil || result.Err == nil || result.State == "" {
-		return converted
+func generateOperationID() protocol.OperationID {
+	random := protocol.GenerateHash()
+	return protocol.OperationID(random[:])
+}
+
+// submitMutations runs one call of the outbox. cause is the error that ended it, or nil.
+func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
+	submit, valueBytes := outbox.Submit{Mutations: mutations, RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}, 0
+	for index := range mutations {
+		valueBytes += len(mutations[index].Value)
 	}
-	c.changeOutbox(func(o *outboxDriver) {
-		stored, isStored := o.FindWrite(converted.OperationID)
-		if !isStored && (result.State == outbox.Pending || errors.Is(commitErr, ErrUnavailable)) { // It is sent if the Store recovers.
-			converted.State, converted.Err = "", fmt.Errorf("%w: the write of key %q is not stored yet: %w", ErrUnknownOutcome, converted.Key, commitErr)
-		} else if stored.State == outbox.Pending && result.State != outbox.Pending { // A later client would send it.
-			converted = WriteResult{WriteStatus: c.newWriteStatus(&stored), Err: fmt.Errorf("%w: %w", ErrUnknownOutcome, commitErr)}
-		}
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		submit.RepeatTimeout = getWriteTimeout(valueBytes)
+	}
+	call := newOutboxCall(ctx, valueBytes)
+	if c.waitForCapacity(call.ctx, mutations); call.ctx.Err() == nil {
+		_, call.startErr = c.beginOperation(call.ctx)
+	}
+	return c.runOutboxCall(call, func() outbox.Event {
+		c.detectSuspension()
+		submit.Call = call.id
+		return submit
 	})
-	return converted
 }
 
 func (c *Client) isOwner() bool {

@@ -62,40 +62,75 @@ func (c *Client) observeRecords(ctx context.Context, policy ConfirmationPolicy, 
 	return records, copyErr
 }
 
-// inspectKeys gives the outbox every holder that a confirmed or saved read proves for its unresolved writes of keys, and returns the keys' current records.
-func (c *Client) inspectKeys(ctx context.Context, keys []string) (map[string]*protocol.Write, error) {
-	observed, err := c.observeDurableRecords(ctx, keys)
-	records := make(map[string]*protocol.Write, len(keys))
-	for index := 0; index < len(observed) && err == nil; index++ {
-		current := &observed[index]
-		if records[keys[index]] = current.observation.Record(); records[keys[index]] != nil {
-			if err = c.recordHolders(ctx, current); err == nil {
-				err = c.resolvePreviousReceipts(ctx, keys[index], records[keys[index]].Version)
-			}
+// readForOutbox performs a request of any kind but outbox.Send.
+func (c *Client) readForOutbox(call *outboxCall, request *outbox.Request) (err error) {
+	switch request.Kind {
+	case outbox.Inspect:
+		err = c.inspectKeys(call, request)
+	case outbox.FetchValue:
+		var item Item
+		if item, err = c.Get(call.ctx, request.Keys[0]); err == nil {
+			call.restartTimeout(len(item.Value))
+			c.updateOutbox(outbox.ValueFetched{Call: call.id, Value: item.Value, ValueHash: item.ValueHash})
 		}
+	default:
+		err = c.readVersions(call, request)
 	}
-	return records, err
+	if err != nil {
+		return c.failRequest(call, err)
+	}
+	return nil
 }
 
-// recordHolders passes the earlier holders that the outbox needs, and then the observed one, in ascending order.
-func (c *Client) recordHolders(ctx context.Context, observed *observedRecord) (err error) {
-	log, current := observed.log, &observed.observation
-	var versions []uint64
-	c.changeOutbox(func(o *outboxDriver) { versions = o.ListUnresolvedVersions(current.Key, current.Record().Version) })
-	holders, err := fetchHolders(ctx, log, current, versions)
+func (c *Client) readVersions(call *outboxCall, request *outbox.Request) error {
+	ctx, finished := call.ctx, outbox.ReadFinished{Call: call.id}
+	if request.IsOptional {
+		ctx = disableConfirmationRetries(ctx)
+	}
+	err := c.readRecords(ctx, request.Keys, func(_ string, record *protocol.Write, _ *readExchange) {
+		if record != nil {
+			finished.Holders = append(finished.Holders, outbox.Holder{Write: *record})
+		}
+	})
+	if err == nil {
+		c.updateOutbox(finished)
+	}
+	return err
+}
+
+func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
+	observed, err := c.observeDurableRecords(call.ctx, request.Keys)
 	if err != nil {
 		return err
 	}
-	c.changeOutbox(func(o *outboxDriver) {
-		if err = c.checkResponseLog(log); err == nil {
-			var writes []*protocol.Write
-			for _, holder := range slices.Backward(holders) {
-				writes = append(writes, holder.Record())
+	finished := outbox.ReadFinished{Call: call.id}
+	var observations []*protocol.Observation
+	for index := range observed {
+		current, search := &observed[index].observation, outbox.Search{}
+		if current.Record() == nil {
+			continue
+		}
+		if position := slices.IndexFunc(request.Searches, func(search outbox.Search) bool { return search.Key == current.Key }); position >= 0 {
+			search = request.Searches[position]
+		}
+		end, _ := slices.BinarySearch(search.Versions, current.Record().Version)
+		holders, err := fetchHolders(call.ctx, observed[index].log, current, slices.Clone(search.Versions[:end]))
+		if err != nil {
+			return err
+		}
+		saved, err := c.network.listSavedPreviousReceipts(call.ctx, search.PreviousWrites, current.Record().Version)
+		if err != nil {
+			return err
+		}
+		slices.Reverse(holders)
+		observations, finished.SavedReceipts = append(observations, holders...), append(finished.SavedReceipts, saved...)
+	}
+	c.changeOutbox(func(*outboxDriver) {
+		if err = c.checkResponseLog(observed[0].log); err == nil {
+			for _, observation := range observations {
+				finished.Holders = append(finished.Holders, c.newHolder(observation, true))
 			}
-			o.MatchRetry(writes)
-			for _, holder := range slices.Backward(holders) {
-				c.recordHolder(holder, outbox.Proof{IsConfirmed: true, IsInspected: true})
-			}
+			c.handleOutboxEvent(finished)
 		}
 	})
 	return err
@@ -154,15 +189,15 @@ func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Check
 	}.GetFirst(ctx)
 }
 
-// confirmReceipt returns a receipt in a confirmed log that has write: its own, or that of a later tick.
-func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) (WriteReceipt, error) {
+// confirmReceipt returns nil if a confirmed log has write.
+func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) error {
 	confirmed, err := c.observeRecords(ctx, ConfirmationRequire, []string{write.Key})
 	if err != nil {
-		return WriteReceipt{}, err
+		return err
 	}
 	current, receipt := &confirmed[0].observation, write.Receipt
 	if record := current.Record(); record != nil && record.OperationID == write.OperationID && record.Version == write.Version && record.ValueHash == write.ValueHash {
-		return WriteReceipt{Log: confirmed[0].log.ID, Head: current.Checkpoint.TreeHead, Index: current.Index, LeafHash: current.Entry.LeafHash()}, nil
+		return nil
 	}
 	poller := progressPoller{log: confirmed[0].log}
 	proofs, err := poller.proveRanges(ctx, current.Checkpoint.TreeHead, []uint64{receipt.Index, receipt.Index + 1})
@@ -170,8 +205,7 @@ func (c *Client) confirmReceipt(ctx context.Context, write WriteStatus) (WriteRe
 		err = proofs[0].CheckLeaf(receipt.Index, receipt.LeafHash)
 	}
 	if err != nil {
-		return WriteReceipt{}, fmt.Errorf("%w: %w", ErrUnconfirmed, err)
+		return fmt.Errorf("%w: %w", ErrUnconfirmed, err)
 	}
-	receipt.Log, receipt.Head = confirmed[0].log.ID, current.Checkpoint.TreeHead
-	return receipt, nil
+	return nil
 }

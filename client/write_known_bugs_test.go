@@ -145,15 +145,11 @@ func TestDeletionKeepsItsOperationIDThroughConflicts(t *testing.T) {
 }
 
 func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
-	for _, test := range []struct {
-		concurrentCount, laterCount int
-		expected                    client.WriteState
-		expectedErr                 error
-	}{{1, 0, client.WriteReceipted, nil}, {3, 30, client.WriteReceipted, nil}, {30, 1, client.WriteSuperseded, client.ErrUnknownOutcome}} {
+	for _, test := range []struct{ concurrentCount, laterCount int }{{1, 0}, {3, 30}, {30, 1}} {
 		t.Run(fmt.Sprint(test.concurrentCount, "+", test.laterCount), func(t *testing.T) {
 			write, err := restoreBackupOfRetriedPut(t, test.concurrentCount, test.laterCount)
-			expectError(t, err, test.expectedErr)
-			expectEqual(t, "state", write.State, test.expected)
+			expectError(t, err, nil)
+			expectEqual(t, "state", write.State, client.WriteReceipted)
 		})
 	}
 }

@@ -253,7 +253,7 @@ func TestSuccessorLogKeepsSavedAndConfirmedWrites(t *testing.T) {
 	}
 }
 
-func TestPublisherRestoresAValueThatAMigrationDeleted(t *testing.T) {
+func TestWriteWhoseValueAMigrationDeletedIsNotReceipted(t *testing.T) {
 	f, options := newFixture(t), client.Options{Store: client.NewMemoryStore()}
 	c := f.newClient(options)
 	lost := f.put(c, "alice/key", "value")
@@ -262,7 +262,8 @@ func TestPublisherRestoresAValueThatAMigrationDeleted(t *testing.T) {
 		successor.SignWrite(tombstone, protocoltest.NewKey("owner"))
 		successor.Records[lost.Key] = tombstone
 	})
-	f.waitForWrite(c, lost, client.WriteReceipted)
+	expectError(t, getError(c.WaitForWrite(f.ctx, lost, client.WriteReceipted)), client.ErrUnknownOutcome)
+	f.put(c, lost.Key, "value")
 	item := f.get(c, lost.Key)
 	expectEqual(t, "version and value", fmt.Sprint(item.Version, " ", string(item.Value)), "3 value")
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
@@ -10,24 +11,23 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// resolvePreviousReceipts finds the unresolved writes of key below endVersion that an earlier log saved before the client learned of it.
-func (c *Client) resolvePreviousReceipts(ctx context.Context, key string, endVersion uint64) error {
-	var writes []outbox.Record
-	if c.changeOutbox(func(o *outboxDriver) { writes = o.ListPreviousReceipts(key, endVersion) }); len(writes) == 0 {
-		return nil
+// listSavedPreviousReceipts returns the previous receipts of writes up to maxVersion that their log saved before the client learned of it.
+func (n *Network) listSavedPreviousReceipts(ctx context.Context, writes []outbox.Record, maxVersion uint64) (saved []outbox.Receipt, err error) {
+	if !slices.ContainsFunc(writes, func(write outbox.Record) bool { return write.Write.Version <= maxVersion }) {
+		return nil, nil
 	}
-	if _, err := c.network.startRefresh().wait(ctx); err != nil {
-		return err
+	if _, err := n.startRefresh().wait(ctx); err != nil {
+		return nil, err
 	}
 	// The nodes of an earlier log may be gone for good, so a missing proof leaves the write undecided.
 	proofCtx, cancel := context.WithTimeout(ctx, DefaultTimeout/4)
 	defer cancel()
 	for index := range writes {
-		if c.network.isSavedInPreviousLog(proofCtx, &writes[index]) {
-			c.changeOutbox(func(o *outboxDriver) { o.RecordSavedInPreviousLog(&writes[index]) })
+		if writes[index].Write.Version <= maxVersion && n.isSavedInPreviousLog(proofCtx, &writes[index]) {
+			saved = append(saved, writes[index].PreviousReceipt)
 		}
 	}
-	return ctx.Err()
+	return saved, ctx.Err()
 }
 
 // isSavedInPreviousLog needs no proof for a confirmed receipt: an honest aggregator has both its head and the saved head in its log.
@@ -55,13 +55,26 @@ func (n *Network) isSavedInPreviousLog(ctx context.Context, write *outbox.Record
 	return err == nil
 }
 
-// refreshPendingWrite returns the status of pending, which is saved if an earlier log proves that.
-func (c *Client) refreshPendingWrite(ctx context.Context, pending WriteStatus) WriteStatus {
-	_ = c.resolvePreviousReceipts(ctx, pending.Key, pending.Version+1) // Without the validators, the write stays pending.
+// refreshMigratedWrite returns the status of own, which is saved if an earlier log proves that.
+func (c *Client) refreshMigratedWrite(ctx context.Context, own WriteStatus) WriteStatus {
+	var write outbox.Status
 	c.changeOutbox(func(o *outboxDriver) {
-		if write, _ := o.FindWrite(pending.OperationID); write.State == outbox.Saved {
-			pending = c.newWriteStatus(&write)
+		c.followDirectory()
+		if write, _ = o.FindWrite(own.OperationID); write.State == outbox.Receipted && write.Receipt.Log != c.log.ID {
+			write.PreviousReceipt = write.Receipt
 		}
 	})
-	return pending
+	var saved []outbox.Receipt
+	if write.PreviousReceipt != (outbox.Receipt{}) {
+		saved, _ = c.network.listSavedPreviousReceipts(ctx, []outbox.Record{write.Record}, own.Version) // Without the validators, the write keeps its state.
+	}
+	c.changeOutbox(func(o *outboxDriver) {
+		if len(saved) > 0 {
+			c.handleOutboxEvent(outbox.PreviousReceiptSaved{OperationID: own.OperationID, Receipt: saved[0]})
+		}
+		if write, found := o.FindWrite(own.OperationID); found && write.Write.Version == own.Version {
+			own = newWriteStatus(&write)
+		}
+	})
+	return own
 }

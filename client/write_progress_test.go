@@ -10,7 +10,6 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -158,7 +157,6 @@ func TestDeletionAppliesBehindARefusedPut(t *testing.T) {
 	}
 }
 
-// See journal/bug-refused-put-blocks-deletion.md.
 func TestConditionalDeletionAppliesBehindARefusedPut(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(client.Options{ManualResend: true})
@@ -166,5 +164,6 @@ func TestConditionalDeletionAppliesBehindARefusedPut(t *testing.T) {
 	put, err := c.Put(f.ctx, "alice/key", []byte(valueWithoutSpace))
 	expectEqual(t, "the put is refused with CodeNoSpace", protocol.HasCode(err, protocol.CodeNoSpace), true)
 	result := c.WriteBatch(f.ctx, []client.Mutation{{Key: "alice/key", Delete: true, Conditional: true, ExpectedVersion: put.Version}})[0]
-	testutil.ExpectFailure(t, result.Err)
+	expectError(t, result.Err, nil)
+	expectEqual(t, "found", f.get(c, "alice/key").Found, false)
 }

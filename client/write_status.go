@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -34,7 +35,7 @@ func (c *Client) enforcePolicy(ctx context.Context, write WriteStatus) (WriteSta
 	if write.State != WriteReceipted || write.Confirmed || c.getPolicy(ctx) != ConfirmationRequire {
 		return write, nil
 	}
-	if err := c.confirmWrite(ctx, write); err != nil {
+	if err := c.confirmReceipt(ctx, write); err != nil {
 		return write, fmt.Errorf("%w: key %q version %d is %s: %w", ErrUnknownOutcome, write.Key, write.Version, write.State, err)
 	}
 	write.Confirmed = true
@@ -76,7 +77,7 @@ func (c *Client) watchWrite(id protocol.OperationID) (WriteStatus, <-chan struct
 	if c.outbox.changed == nil {
 		c.outbox.changed = make(chan struct{})
 	}
-	return c.newWriteStatus(&write), c.outbox.changed, nil
+	return newWriteStatus(&write), c.outbox.changed, nil
 }
 
 // waitOutsideOutbox follows a write that the outbox has forgotten. Its version may have changed since that status, so another holder proves no failure.
@@ -117,13 +118,21 @@ func (n *Network) WaitUntilSaved(ctx context.Context, write WriteStatus) (WriteS
 	}
 	poller := progressPoller{log: log}
 	for progress := log.getProgress(); ctx.Err() == nil && n.ctx.Err() == nil; progress = poller.poll(ctx) {
-		// After an error the next round asks again.
-		if states, _ := poller.resolveWriteStates(ctx, progress, []WriteReceipt{write.Receipt}); states[write.Receipt] != "" {
+		states := map[WriteReceipt]WriteState{}
+		if poller.log == log {
+			states, _ = poller.resolveWriteStates(ctx, progress, []WriteReceipt{write.Receipt}) // After an error the next round asks again.
+		} else if progress.Saved.Size > 0 { // The successor has started with the write.
+			states[write.Receipt] = WriteSaved
+		}
+		if states[write.Receipt] != "" {
 			write.State, write.Confirmed = states[write.Receipt], states[write.Receipt] == WriteSaved
 			return write, explainFinalState(write)
 		}
-		if n.current.Load() != log {
-			return write, fmt.Errorf("%w: a successor log replaced that of the receipt", ErrUnknownOutcome)
+		if current := n.current.Load(); current != poller.log {
+			if !write.Confirmed || !current.KeepsConfirmedWrites(log.Generation) {
+				return write, fmt.Errorf("%w: a successor log replaced that of the receipt", ErrUnknownOutcome)
+			}
+			poller = progressPoller{log: current}
 		}
 	}
 	return write, errors.Join(ctx.Err(), n.ctx.Err())
@@ -160,7 +169,7 @@ func (c *Client) GetWriteStatus(ctx context.Context, key string, version uint64)
 	}
 	own := c.findOwnWrite(key, version)
 	if own.State == WritePending {
-		own = c.refreshPendingWrite(ctx, own)
+		own = c.refreshMigratedWrite(ctx, own)
 	}
 	if own.State == WriteSaved || own.State == WriteDropped || (own.State == WritePending && !c.isInSuccessorLog(ctx, own)) {
 		return own, nil
@@ -182,6 +191,14 @@ func (c *Client) getHolderStatus(ctx context.Context, own WriteStatus, key strin
 		return own, err
 	}
 	poller := progressPoller{log: c.network.current.Load()}
+	if own.State == WriteReceipted && own.Receipt.Log != poller.log.ID {
+		if own = c.refreshMigratedWrite(ctx, own); own.Confirmed { // The successor has started with it.
+			if progress.Saved.Size > 0 && own.Receipt.Log != poller.log.ID {
+				own.State = WriteSaved
+			}
+			return own, nil
+		}
+	}
 	if own.Receipt.Log != poller.log.ID {
 		return c.findWriteInLog(ctx, callerCtx, poller, progress.Saved, key, version)
 	}
@@ -192,8 +209,8 @@ func (c *Client) getHolderStatus(ctx context.Context, own WriteStatus, key strin
 	return own, err
 }
 
-// isInSuccessorLog reports whether own is pending although it is the key's record in a successor log. A migration
-// makes every write in the outbox pending, also those that the successor starts with. A failed read gives false.
+// isInSuccessorLog reports whether own is pending although it is the key's record in a successor log. A migration that may have
+// lost a write makes it pending, also if the successor starts with it. A failed read gives false.
 func (c *Client) isInSuccessorLog(ctx context.Context, own WriteStatus) (isCurrent bool) {
 	if own.State != WritePending || c.network.current.Load().Generation == 0 {
 		return false
@@ -208,6 +225,10 @@ func (c *Client) isInSuccessorLog(ctx context.Context, own WriteStatus) (isCurre
 
 // findOwnWrite prefers a write with a receipt and then a pending one, because several may have competed for one version. It returns a zero status if there is none.
 func (c *Client) findOwnWrite(key string, version uint64) (own WriteStatus) {
+	var archived outbox.Status
+	if c.changeOutbox(func(o *outboxDriver) { archived, _ = o.FindArchived(key, version) }); archived.State != "" {
+		return newWriteStatus(&archived)
+	}
 	for _, status := range c.ListWrites() {
 		if status.Key != key || status.Version != version {
 			continue

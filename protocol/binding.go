@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -33,6 +34,29 @@ func (l *Log) GetBinding() Binding {
 		return Binding{}
 	}
 	return Binding{Nonce: l.WriteNonce, OriginGeneration: l.Generation}
+}
+
+// A WriteNonce is a number from 1 to 2^48, plus 2^48 times the number of the directly preceding logs whose confirmed writes the initial state has.
+const (
+	writeNonceBits  = 48
+	maxKeptLogCount = 15
+)
+
+// DeriveWriteNonce returns the WriteNonce of the successor of d. ledgerID distinguishes clusters that share a name and an owner.
+func (d *LogDescriptor) DeriveWriteNonce(ledgerID Hash, keepsConfirmedWrites bool) uint64 {
+	digest := HashBytes(Statement("write nonce", &ledgerID, Uint(d.Generation+1)))
+	nonce := 1 + binary.BigEndian.Uint64(digest[:])>>(64-writeNonceBits)
+	if keepsConfirmedWrites {
+		nonce += min(d.countKeptLogs()+1, maxKeptLogCount) << writeNonceBits
+	}
+	return nonce
+}
+
+func (d *LogDescriptor) countKeptLogs() uint64 { return (max(d.WriteNonce, 1) - 1) >> writeNonceBits }
+
+// KeepsConfirmedWrites reports whether the owner states that the log starts with every confirmed write of that earlier generation.
+func (d *LogDescriptor) KeepsConfirmedWrites(generation uint64) bool {
+	return generation < d.Generation && d.Generation-generation <= d.countKeptLogs()
 }
 
 // CheckBinding returns an error with CodeForbidden if write was signed for another log.

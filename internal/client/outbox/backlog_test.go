@@ -20,15 +20,16 @@ func TestOnlyABacklogShedsMutations(t *testing.T) {
 	} {
 		h := newHarness(t)
 		h.put("key", "first")
-		submit := func(value string) *outbox.Call { return h.Submit([]outbox.Mutation{h.newPut("key", value)}, h.now) }
+		submit := func(value string) outbox.CallID { return h.submit(h.newPut("key", value)) }
 		endAt, earlier, call := h.now+10*time.Second, submit("earlier"), submit("backlogged")
 		if test.hasLaterCall {
 			submit("later")
 		}
 		h.isBlocked = test.isOutage
 		h.finishCall(earlier)
-		if h.ShedBacklog(call, endAt, test.remainingTime); call.IsDone() != test.isExpectedShed {
-			t.Errorf("%s: IsDone is %t; expected %t", test.name, call.IsDone(), test.isExpectedShed)
+		h.now = endAt
+		if isDone := h.handle(outbox.Poll{Call: call, RemainingTime: test.remainingTime}).IsDone; isDone != test.isExpectedShed {
+			t.Errorf("%s: IsDone is %t; expected %t", test.name, isDone, test.isExpectedShed)
 		}
 	}
 }

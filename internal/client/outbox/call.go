@@ -10,58 +10,45 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Mutation is a change to one key that the signing key may make. The outbox owns its Value.
-type Mutation struct {
-	Key   string
-	Value []byte
-	// ValueHash is the hash of Value, or zero for a deletion.
-	ValueHash protocol.Hash
-	// IsConditional applies the change only if the key's version is ExpectedVersion.
-	IsConditional   bool
-	ExpectedVersion uint64
-	// IsReplacement marks the mutation that takes the version of a canceled write.
-	IsReplacement bool
+// If the backlog of a key is as long as the calls' timeout, each call starts with less time than a write takes. It would cancel
+// its request and leave one more pending write to its successor, so no call would succeed again while others keep arriving.
+const (
+	// minRemainingWrites is the number of writes, at the key's rate during a task's wait, for which the task's remaining time must suffice.
+	minRemainingWrites = 4
+	// minCountedWrites bounds that time to a fifth of the call's timeout.
+	minCountedWrites = 4 * minRemainingWrites
+)
+
+// call is a group of tasks with distinct keys, whose caller waits for their results.
+type call struct {
+	id                   CallID
+	tasks                []*task
+	requiresConfirmation bool
+	// cancellation is nil unless Cancel started the call.
+	cancellation *cancellation
+	// request is nil unless one is running.
+	request *request
+	// repeatedID names the first write of the latest send. firstRepeatAt is when that was sent for the second time, or 0.
+	repeatedID                   protocol.OperationID
+	firstRepeatAt, repeatTimeout time.Duration
+	isOverdue                    bool
 }
 
-// Result is the outcome of a Mutation. Its State is empty if no write exists for it.
-type Result struct {
-	Status
-	Err error
-}
-
-// Call is a group of mutations whose caller waits for their results.
-type Call struct {
-	// Results has one element per mutation. It is complete once the call is done.
-	Results []Result
-
-	tasks       []task
-	doneCount   int
-	submittedAt time.Duration
-}
-
-// IsDone reports whether every mutation has its result.
-func (c *Call) IsDone() bool { return c.doneCount == len(c.tasks) }
-
-// SharesKey reports whether both calls have a mutation of one key that has no result yet.
-func (c *Call) SharesKey(other *Call) bool {
-	queues := c.listQueues()
-	return slices.ContainsFunc(other.listQueues(), func(queue *keyQueue) bool { return slices.Contains(queues, queue) })
-}
-
-// task is a mutation on its way to a result. It is either in its queue's waiting list, or has a write, or is done.
+// task is a mutation on its way to a result. It is in its queue's waiting list, or has a write, or is done.
 type task struct {
 	Mutation
-	call   *Call
-	result *Result
+	call   *call
 	queue  *keyQueue
 	write  *write
-	// initialVersion is the queue's version at the submission.
+	result Result
+	// initialVersion is the queue's version at submittedAt.
 	initialVersion uint64
+	submittedAt    time.Duration
 	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
 }
 
-// CountSubmittable returns how many of the leading mutations may share a Call and still take effect in order; at least one
+// CountSubmittable returns how many of the leading mutations may share a call and still take effect in order; at least one
 // may. A retry after a conflict must not overtake a later mutation of its key, so no key repeats.
 func CountSubmittable(mutations []Mutation) int {
 	keys, valueBytes := map[string]bool{}, 0
@@ -76,94 +63,185 @@ func CountSubmittable(mutations []Mutation) int {
 	return len(mutations)
 }
 
-// Submit puts each mutation behind the unresolved writes of its key. See CountSubmittable.
-func (o *Outbox) Submit(mutations []Mutation, now time.Duration) *Call {
-	call := &Call{Results: make([]Result, len(mutations)), tasks: make([]task, len(mutations)), submittedAt: now}
-	for index, mutation := range mutations {
-		queue := o.getQueue(mutation.Key)
-		version, isRecent := o.versions.find(mutation.Key, now)
-		queue.version, queue.isVersionRecent, queue.retryAt = max(queue.version, version), isRecent, 0
-		call.tasks[index] = task{Mutation: mutation, call: call, result: &call.Results[index], queue: queue, initialVersion: queue.version}
-		queue.waiting = append(queue.waiting, &call.tasks[index])
+func (e Submit) apply(o *Outbox) {
+	c := &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, repeatTimeout: e.RepeatTimeout}
+	o.calls[c.id] = c
+	for _, mutation := range e.Mutations {
+		o.addTask(c, mutation)
 	}
-	return call
 }
 
-// Detach ends a call whose caller stops waiting because of cause. The call must have no unfinished
-// step. Its signed writes stay pending, and its other mutations are never written.
-func (o *Outbox) Detach(call *Call, cause error) {
-	queues := call.listQueues()
-	for index := range call.tasks {
-		switch detached := &call.tasks[index]; {
-		case detached.isDone:
-		case detached.write != nil && !detached.write.isRetrying:
-			o.detachWrite(detached.write, cause)
-		case len(detached.queue.pending) > 0:
-			o.failWaiting(detached, fmt.Errorf("key %q was not written, because its version %d is still pending: %w", detached.Key, detached.queue.getLastPending().Write.Version, cause))
+func (o *Outbox) addTask(c *call, mutation Mutation) {
+	queue := o.changeQueue(mutation.Key)
+	if !c.requiresConfirmation {
+		for _, earlier := range queue.retryingCalls {
+			o.effects.RetriesStopped = appendDistinct(o.effects.RetriesStopped, earlier)
+		}
+		queue.retryingCalls = nil
+	} else {
+		queue.retryingCalls = append(queue.retryingCalls, c.id)
+	}
+	version, isRecent := o.versions.find(mutation.Key, o.now)
+	queue.version, queue.isVersionRecent, queue.retryAt = max(queue.version, version), isRecent, 0
+	added := &task{Mutation: mutation, call: c, queue: queue, initialVersion: queue.version, submittedAt: o.now}
+	c.tasks, queue.waiting = append(c.tasks, added), append(queue.waiting, added)
+}
+
+func (c *call) listOpenTasks() []*task {
+	return slices.DeleteFunc(slices.Clone(c.tasks), func(t *task) bool { return t.isDone })
+}
+
+// acceptsWrite reports whether another write may be signed. An earlier call may need a new version after a conflict, and must not overtake it then.
+func (q *keyQueue) acceptsWrite() bool { return len(q.pending) == 0 || q.getLastPending().task == nil }
+
+// isNext reports whether the task is the next to be signed for its key.
+func (t *task) isNext() bool {
+	return len(t.queue.waiting) > 0 && t.queue.waiting[0] == t && t.queue.acceptsWrite()
+}
+
+// isUnsent reports whether the task's write is the next to be sent, for the first time with its signature.
+func (t *task) isUnsent() bool {
+	return t.write != nil && t.write.IsQueued && t.write == t.queue.getFirstPending()
+}
+
+// needsRead reports whether the next task of a key can be neither signed nor refused without a read.
+func (o *Outbox) needsRead(t *task) bool {
+	_, isRegistered := o.findRegistration(t.Key)
+	return !isRegistered || !t.queue.isVersionRecent || (t.IsConditional && t.ExpectedVersion != t.queue.getBaseVersion() && !t.hasRead)
+}
+
+// advanceTask does what an open task needs no request for.
+func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
+	switch queue := t.queue; {
+	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional:
+		o.reopenWrite(t.write, queue.version, o.config.Log.Binding)
+	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version:
+		o.stopWrite(t.write, t.newConditionError())
+	case remainingTime > 0 && o.isBacklogged(t, remainingTime):
+		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
+	case !t.isNext() || o.needsRead(t):
+	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
+		o.createWrite(t)
+	case t.ExpectedVersion < queue.version || t.ExpectedVersion > queue.getBaseVersion():
+		o.failTask(t, t.newConditionError())
+	default: // The condition holds only if a pending write does not apply.
+	}
+}
+
+func (t *task) newConditionError() error {
+	return fmt.Errorf("%w: key %q has version %d; expected %d", clienterror.ErrConflict, t.Key, t.queue.version, t.ExpectedVersion)
+}
+
+// isBacklogged reports whether t is the first unsigned task of its key, delays later ones, and has too little remainingTime.
+// A key whose version has not advanced has an outage instead of a backlog, so its tasks still become pending writes.
+func (o *Outbox) isBacklogged(t *task, remainingTime time.Duration) bool {
+	queue := t.queue
+	if len(queue.waiting) < 2 || queue.waiting[0] != t || queue.version <= t.initialVersion {
+		return false
+	}
+	return remainingTime < minRemainingWrites*(o.now-t.submittedAt)/time.Duration(max(queue.version-t.initialVersion, minCountedWrites))
+}
+
+func (o *Outbox) createWrite(t *task) {
+	if err := o.checkCapacity(t.getCost()); err != nil {
+		o.failTask(t, err)
+		return
+	}
+	t.write = &write{value: t.Value, task: t}
+	t.write.Record = Record{
+		Sequence: o.nextSequence, State: Pending, ValueBytes: uint64(len(t.Value)), IsUnconditional: !t.IsConditional, IsReplacement: t.call.cancellation != nil,
+		Write: protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
+	}
+	t.write.Write.RegistrationVersion, _ = o.findRegistration(t.Key)
+	if o.insertWrite(t.write); o.config.HasStore && len(t.Value) > 0 {
+		o.effects.Values = append(o.effects.Values, Value{Sequence: t.write.Sequence, Bytes: t.Value})
+	}
+	t.queue.waiting[0], t.queue.waiting = nil, t.queue.waiting[1:]
+	t.queue.insertWrite(t.write)
+	o.reopenWrite(t.write, t.queue.version, o.config.Log.Binding)
+}
+
+func (e Detach) apply(o *Outbox) { o.detachCall(o.calls[e.Call], e.Cause) }
+
+func (o *Outbox) detachCall(c *call, cause error) {
+	for _, t := range c.listOpenTasks() {
+		switch last := t.queue.getLastPending(); {
+		case t.write != nil:
+			o.detachWrite(t.write, cause)
+		case last != nil:
+			o.failTask(t, fmt.Errorf("key %q was not written, because its version %d is still pending: %w", t.Key, last.Write.Version, cause))
 		default:
-			o.failWaiting(detached, cause)
+			o.failTask(t, cause)
 		}
 	}
-	o.recordChanges(queues...)
-}
-
-// listQueues returns the distinct queues of the tasks that are not done.
-func (c *Call) listQueues() (queues []*keyQueue) {
-	for index := range c.tasks {
-		if listed := &c.tasks[index]; !listed.isDone && !slices.Contains(queues, listed.queue) {
-			queues = append(queues, listed.queue)
-		}
+	if c.cancellation != nil {
+		c.cancellation.err = cause
 	}
-	return queues
 }
 
 // detachWrite tells the caller of unresolved, if it has one, that the outcome is unknown.
 func (o *Outbox) detachWrite(unresolved *write, cause error) {
-	o.markDetached(unresolved)
+	if unresolved.task == nil {
+		return
+	}
+	if unresolved.State == Pending {
+		unresolved.IsDetached = true
+		o.markDirty(unresolved)
+	}
 	if problem := unresolved.Problem; problem != nil && !errors.Is(cause, problem) {
 		cause = fmt.Errorf("%w; earlier error: %s", cause, problem.Error())
 	}
 	o.completeWrite(unresolved, fmt.Errorf("%w: key %q version %d is %s: %w", clienterror.ErrUnknownOutcome, unresolved.Write.Key, unresolved.Write.Version, unresolved.State, cause))
 }
 
-func (o *Outbox) markDetached(detached *write) {
-	if detached.State == Pending && !detached.IsDetached {
-		detached.IsDetached = true
-		o.markDirty(detached)
-	}
-}
-
 // completeWrite gives the caller of completed, if it has one, its status and err.
 func (o *Outbox) completeWrite(completed *write, err error) {
-	if waiter := o.takeTask(completed); waiter != nil {
-		o.completeTask(waiter, Result{Status: completed.Status, Err: err})
+	if completed.task != nil {
+		o.completeTask(o.takeTask(completed), Result{Status: completed.Status, Err: err})
 	}
 }
 
-// takeTask separates signed from its task, and returns the task or nil.
+// takeTask separates signed from its task.
 func (o *Outbox) takeTask(signed *write) *task {
-	waiter := signed.task
-	if waiter != nil {
-		signed.task, waiter.write = nil, nil
-	}
-	if o.config.HasStore {
+	t := signed.task
+	if signed.task, t.write = nil, nil; o.config.HasStore {
 		signed.value = nil
 	}
-	return waiter
+	return t
 }
 
-func (o *Outbox) failWaiting(failed *task, err error) {
-	failed.queue.waiting = slices.DeleteFunc(failed.queue.waiting, func(waiting *task) bool { return waiting == failed })
-	if failed.write == nil {
-		o.completeTask(failed, Result{Err: err})
-	} else {
-		o.failWrite(failed.queue, failed.write, err)
+// failTask ends a task without a write.
+func (o *Outbox) failTask(t *task, err error) {
+	t.queue.waiting = removeElement(t.queue.waiting, t)
+	o.completeTask(t, Result{Err: err})
+}
+
+func (o *Outbox) completeTask(t *task, result Result) {
+	result.Write.Key = t.Key
+	t.result, t.isDone = result, true
+	queue := o.changeQueue(t.Key)
+	queue.retryingCalls = removeElement(queue.retryingCalls, t.call.id)
+	o.wakeCall(t.call.id)
+}
+
+func (o *Outbox) wakeCall(id CallID) { o.effects.Woken = appendDistinct(o.effects.Woken, id) }
+
+// An error other than an unknown outcome promises that the write is not sent again, which only the store can keep.
+func (e Collect) apply(o *Outbox) {
+	c := o.calls[e.Call]
+	if delete(o.calls, e.Call); c.cancellation != nil {
+		o.effects.Results = []Result{c.getCancellationResult(e.CommitErr)}
+		return
 	}
-}
-
-func (o *Outbox) completeTask(completed *task, result Result) {
-	result.Write.Key = completed.Key
-	*completed.result, completed.isDone = result, true
-	completed.call.doneCount++
-	o.effects.Woken = append(o.effects.Woken, completed.call)
+	for _, t := range c.tasks {
+		result := t.result
+		switch stored, isStored := o.FindWrite(t.OperationID); {
+		case e.CommitErr == nil || result.Err == nil || result.State == "":
+		case !isStored && (result.State == Pending || errors.Is(e.CommitErr, clienterror.ErrUnavailable)): // It is sent if the store recovers.
+			result.State, result.Err = "", fmt.Errorf("%w: the write of key %q is not stored yet: %w", clienterror.ErrUnknownOutcome, t.Key, e.CommitErr)
+		case stored.State == Pending && result.State != Pending: // A later client would send it.
+			result = Result{Status: stored, Err: fmt.Errorf("%w: %w", clienterror.ErrUnknownOutcome, e.CommitErr)}
+		}
+		o.effects.Results = append(o.effects.Results, result)
+	}
 }

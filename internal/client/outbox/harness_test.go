@@ -1,195 +1,168 @@
 package outbox_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-var (
-	errTimeout = errors.New("timeout")
-	testLog    = protocoltest.NewLog().Log
-	ownerKey   = protocoltest.NewKey("owner")
-)
-
 // harness drives an Outbox with the owner's key against a model of the servers and of a store.
 type harness struct {
-	*outbox.Outbox
-	t      *testing.T
+	testDriver
 	config outbox.Config
-	now    time.Duration
-	// records and values are the store.
-	records, values map[uint64][]byte
-	woken           []*outbox.Call
+	woken  []outbox.CallID
 
 	// log has each key's writes by version, and contents each value by its hash.
 	log      map[string][]protocol.Write
 	contents map[protocol.Hash]string
+	// prunedVersions has each key's last version that an inspection does not find.
+	prunedVersions map[string]uint64
 	// received are the writes that have left the client, applied or not.
 	received                  []protocol.Write
 	requestCount              int
 	isBlocked, losesResponses bool
 	maxRequestBytes           int
+	oversizeCode              protocol.ErrorCode
 	policyErr                 error
 	refusingReplicas          map[string]protocol.ErrorCode
 }
 
 func newHarness(t *testing.T) *harness {
 	h := &harness{
-		t: t, config: outbox.Config{Limits: outbox.DefaultLimits(), Log: testLog, SigningKey: ownerKey, HasStore: true},
-		records: map[uint64][]byte{}, values: map[uint64][]byte{}, log: map[string][]protocol.Write{},
+		testDriver: newTestDriver(t), log: map[string][]protocol.Write{}, prunedVersions: map[string]uint64{"key": math.MaxUint64},
+		config:   outbox.Config{Limits: outbox.DefaultLimits(), Log: newLog(0, false), Signer: protocol.PublicKey{1}, IsOwner: true, HasStore: true},
 		contents: map[protocol.Hash]string{{}: "deleted"}, maxRequestBytes: protocol.MaxValueBytes,
 	}
+	h.onEffects = func(effects *outbox.Effects) { h.woken = append(h.woken, effects.Woken...) }
 	h.restart()
 	return h
 }
 
-func (h *harness) restart() {
-	h.config.Seed = protocol.HashBytes(h.config.Seed[:])
-	h.Outbox = outbox.New(h.config)
-	for _, sequence := range slices.Sorted(maps.Keys(h.records)) {
-		var record outbox.Record
-		h.expectError(wire.Decode(h.records[sequence], &record), nil)
-		h.Restore(record)
-	}
-}
-
-func (h *harness) commit() {
-	h.FinishCommit(h.CountChanges())
-	effects := h.TakeEffects()
-	h.woken = append(h.woken, effects.Woken...)
-	storeEffects(&effects, h.records, h.values)
-}
-
-func storeEffects(effects *outbox.Effects, records, values map[uint64][]byte) {
-	for _, value := range effects.Values {
-		if values[value.Sequence] = value.Bytes; value.Bytes == nil {
-			delete(values, value.Sequence)
-		}
-	}
-	for _, record := range effects.Stored {
-		records[record.Sequence] = wire.Encode(&record)
-	}
-	for _, record := range effects.Removed {
-		delete(records, record.Sequence)
-		delete(values, record.Sequence)
-	}
-}
+func (h *harness) restart() { h.open(h.config) }
 
 // newPut returns a deletion if value is "deleted".
 func (h *harness) newPut(key, value string) outbox.Mutation {
 	if value == "deleted" {
-		return outbox.Mutation{Key: key}
+		return outbox.Mutation{OperationID: h.createOperationID(), Key: key}
 	}
-	hash := protocol.HashBytes([]byte(value))
+	digest := protocol.HashBytes([]byte(value))
+	hash := protocol.Hash{digest[0], digest[1], digest[2], digest[3]}
 	h.contents[hash] = value
-	return outbox.Mutation{Key: key, Value: []byte(value), ValueHash: hash}
+	return outbox.Mutation{OperationID: h.createOperationID(), Key: key, Value: []byte(value), ValueHash: hash}
 }
 
 func (h *harness) writeAsOtherClient(key, value string) {
-	h.log[key] = append(h.log[key], protocol.Write{Key: key, Version: uint64(len(h.log[key]) + 1), ValueHash: h.newPut(key, value).ValueHash, Binding: h.config.Log.GetBinding()})
+	h.log[key] = append(h.log[key], protocol.Write{Key: key, Version: uint64(len(h.log[key]) + 1), ValueHash: h.newPut(key, value).ValueHash, Binding: h.config.Log.Binding})
 }
 
 func (h *harness) put(key, value string) outbox.Result { return h.runCall(h.newPut(key, value))[0] }
 
+func (h *harness) submit(mutations ...outbox.Mutation) outbox.CallID {
+	call := h.createCallID()
+	h.handle(outbox.Submit{Call: call, Mutations: mutations, RequiresConfirmation: true})
+	return call
+}
+
 func (h *harness) runCall(mutations ...outbox.Mutation) []outbox.Result {
-	return h.finishCall(h.Submit(mutations, h.now))
+	return h.finishCall(h.submit(mutations...))
 }
 
-func (h *harness) finishCall(call *outbox.Call) []outbox.Result {
-	defer h.commit()
-	for deadline := h.now + 10*time.Second; !call.IsDone(); {
-		if h.now >= deadline {
-			h.Detach(call, errTimeout)
-		} else if step := h.NextStep(call, h.now); step != nil {
-			if cause := h.performStep(step); cause != nil {
-				h.Detach(call, cause)
-			}
-		}
+func (h *harness) cancel(id protocol.OperationID) outbox.Result {
+	call := h.createCallID()
+	h.handle(outbox.Cancel{Call: call, OperationID: id, ReplacementID: h.createOperationID()})
+	return h.finishCall(call)[0]
+}
+
+func (h *harness) poll(call outbox.CallID) outbox.Effects { return h.handle(outbox.Poll{Call: call}) }
+
+func (h *harness) finishCall(call outbox.CallID) []outbox.Result {
+	if !h.runFor(call, 10*time.Second) {
+		h.handle(outbox.Detach{Call: call, Cause: errTimeout})
+		h.commit()
 	}
-	return call.Results
+	return h.handle(outbox.Collect{Call: call}).Results
 }
 
-// resendFor performs the background steps until none is left or duration has passed.
-func (h *harness) resendFor(duration time.Duration) {
+func (h *harness) resendFor(duration time.Duration) { h.runFor(outbox.Background, duration) }
+
+// runFor performs the requests of call, and reports whether it is done within duration.
+func (h *harness) runFor(call outbox.CallID, duration time.Duration) bool {
 	defer h.commit()
 	for deadline := h.now + duration; h.now < deadline; {
-		step := h.NextResend(h.now)
-		if step == nil {
-			return
+		switch polled := h.poll(call); {
+		case polled.IsDone:
+			return true
+		case polled.Request != nil:
+			h.performRequest(call, polled.Request)
+		default:
+			h.now = max(h.now+10*time.Millisecond, polled.WakeAt)
 		}
-		_ = h.performStep(step)
 	}
+	return false
 }
 
-func (h *harness) performStep(step *outbox.Step) error {
+func (h *harness) performRequest(call outbox.CallID, request *outbox.Request) {
 	h.commit()
-	switch h.now += 10 * time.Millisecond; {
-	case len(step.Writes) > 0:
-		return h.sendWrites(step)
-	case len(step.Keys) > 0:
-		records := map[string]*protocol.Write{}
-		for _, key := range step.Keys {
-			if records[key] = nil; len(h.log[key]) > 0 {
-				if records[key] = new(h.log[key][len(h.log[key])-1]); step.IsInspecting() {
-					h.RecordHolder(records[key], outbox.Proof{Receipt: outbox.Receipt{Index: 1}, IsConfirmed: true, IsInspected: true}, h.now)
-				}
-			}
-		}
-		h.FinishRead(step, records, h.now)
+	switch h.now += 10 * time.Millisecond; request.Kind {
+	case outbox.Send:
+		h.sendWrites(call, request)
+	case outbox.FetchValue:
+		writes := h.log[request.Keys[0]]
+		hash := writes[len(writes)-1].ValueHash
+		h.handle(outbox.ValueFetched{Call: call, Value: []byte(h.contents[hash]), ValueHash: hash})
 	default:
-		h.now = max(h.now, step.WakeAt)
+		h.handle(outbox.ReadFinished{Call: call, Holders: listHolders(request, h.config.Log, h.log, h.prunedVersions)})
 	}
-	return nil
 }
 
-func (h *harness) sendWrites(step *outbox.Step) error {
+func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 	h.requestCount++
 	requestBytes := 0
-	for _, sent := range step.Writes {
-		h.expectEqual("stored record of a sent write", h.records[sent.Sequence], wire.Encode(&sent.Record))
-		h.expectError((&protocol.WriteWithValue{Write: sent.Write, Value: h.values[sent.Sequence]}).CheckValue(), nil)
+	for _, sent := range request.Writes {
+		var stored outbox.Record
+		h.expectError(wire.Decode(h.records[sent.Sequence], &stored), nil)
+		h.expectEqual("stored record of a sent write", fmt.Sprint(stored.Write, stored.IsQueued), fmt.Sprint(sent.Write, false))
+		h.expectEqual("the value of a sent write is stored", sent.Write.Tombstone || string(h.values[sent.Sequence]) == h.contents[sent.Write.ValueHash], true)
 		h.received, requestBytes = append(h.received, sent.Write), requestBytes+int(sent.ValueBytes)
 	}
 	if h.isBlocked {
-		return h.FailSend(step, errTimeout, h.now)
+		h.handle(outbox.RequestFailed{Call: call, Err: errTimeout})
+		return
 	} else if requestBytes > h.maxRequestBytes {
-		return h.FailSend(step, protocol.Errorf(protocol.CodeTooLarge, "too large"), h.now)
+		h.handle(outbox.RequestFailed{Call: call, Err: protocol.Errorf(cmp.Or(h.oversizeCode, protocol.CodeTooLarge), "too large")})
+		return
 	}
 	replicas := []string{"a", "b", "c"}
-	replica := replicas[max(0, slices.IndexFunc(replicas, func(name string) bool { return !slices.Contains(step.RefusedBy, name) }))]
-	results := make([]protocol.WriteResult, len(step.Writes))
-	for index, sent := range step.Writes {
-		if code := h.refusingReplicas[replica]; code != 0 {
-			results[index].Refusal = &protocol.Refusal{Error: protocol.Error{Code: code}}
+	answer := outbox.SendAnswered{Call: call, Refusals: make([]error, len(request.Writes))}
+	answer.Replica = replicas[max(0, slices.IndexFunc(replicas, func(name string) bool { return !slices.Contains(request.RefusedBy, name) }))]
+	for index, sent := range request.Writes {
+		if code := h.refusingReplicas[answer.Replica]; code != 0 {
+			answer.Refusals[index] = &protocol.Error{Code: code}
 		} else if h.applyWrite(sent.Write); sent.Write.Version > uint64(len(h.log[sent.Write.Key])) {
-			results[index].Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeConflict}}
+			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeConflict}
 		} else {
-			results[index].Holder = &protocol.IndexedEntry{Entry: protocol.Entry{Write: new(h.log[sent.Write.Key][sent.Write.Version-1])}}
+			holder := &h.log[sent.Write.Key][sent.Write.Version-1]
+			answer.Holders = append(answer.Holders, outbox.Holder{Write: *holder, Receipt: newReceipt(h.config.Log, holder), Operation: uint64(h.requestCount)})
 		}
 	}
 	if h.losesResponses {
-		return h.FailSend(step, errTimeout, h.now)
+		h.handle(outbox.RequestFailed{Call: call, Err: errTimeout})
+		return
 	}
-	for _, result := range results {
-		if result.Holder != nil {
-			h.RecordHolder(result.Holder.Entry.Write, outbox.Proof{Receipt: outbox.Receipt{Index: 1}}, h.now)
-		}
-	}
-	h.FinishSend(step, outbox.SendResult{Replica: replica, Results: results, IsConfirmed: h.policyErr == nil, PolicyErr: h.policyErr})
-	return nil
+	h.handle(answer)
+	h.handle(outbox.SendFinished{Call: call, IsConfirmed: h.policyErr == nil, PolicyErr: h.policyErr})
 }
 
 func (h *harness) applyWrite(write protocol.Write) {
-	if write.Version == uint64(len(h.log[write.Key])+1) && h.config.Log.CheckBinding(&write) == nil {
+	if write.Version == uint64(len(h.log[write.Key])+1) && write.Binding.Nonce == h.config.Log.Binding.Nonce {
 		h.log[write.Key] = append(h.log[write.Key], write)
 	}
 }

@@ -19,7 +19,7 @@ type modelServer struct {
 	log            map[string][]protocol.Write
 	prunedVersions map[string]uint64
 	received       []protocol.Write
-	publisherKey   *protocol.PrivateKey
+	publisherKey   protocol.PublicKey
 	generation     int
 	// hasLowDisks refuses a large value with CodeNoSpace until the faults end, instead of with CodeTooLarge.
 	hasLowDisks bool
@@ -27,13 +27,9 @@ type modelServer struct {
 
 func (s *modelServer) getVersion(key string) uint64 { return uint64(len(s.log[key])) }
 
-func newModelProof(isConfirmed bool) outbox.Proof {
-	return outbox.Proof{Receipt: outbox.Receipt{Index: 1}, IsConfirmed: isConfirmed}
-}
-
 // applyWrite appends write if it is valid, and checks the rules of order.
 func (m *model) applyWrite(write protocol.Write) {
-	if m.isOnBackup || m.getLog().CheckBinding(&write) != nil {
+	if m.isOnBackup || write.Binding.Nonce != m.getLog().Binding.Nonce {
 		return
 	}
 	if write.Version != m.getVersion(write.Key)+1 || write.RegistrationVersion != m.getVersion(registrationKey) {
@@ -42,125 +38,110 @@ func (m *model) applyWrite(write protocol.Write) {
 	applied := m.findOperation(write.OperationID)
 	m.tracef("the server applies write %d as version %d", applied.number, write.Version)
 	// The outbox of another client may hold the next version, which a migration lost, and restores it over any record of an earlier origin.
-	m.requiref(write.Binding == m.getLog().GetBinding(), "write %d was in no earlier log, but a lost write may replace it", applied.number)
+	m.requiref(write.Binding == m.getLog().Binding, "write %d was in no earlier log, but a lost write may replace it", applied.number)
 	m.requiref(applied.applied == nil, "write %d applies twice", applied.number)
 	m.requiref(!applied.isRefused, "write %d applies, although it was reported as failed", applied.number)
 	for _, earlier := range m.log[write.Key] {
 		if own := m.findOperation(earlier.OperationID); own != nil {
-			m.requiref(own.number < applied.number, "write %d applies after write %d", applied.number, own.number)
+			m.requiref(own.number < applied.number || own.isReplacement || applied.isReplacement, "write %d applies after write %d", applied.number, own.number)
 		} else {
 			m.requiref(earlier.Version <= applied.lastVersion,
 				"write %d replaces version %d, which another client wrote after its call", applied.number, earlier.Version)
 		}
 	}
+	if applied.isReplacement {
+		previous := append([]protocol.Write{{}}, m.log[write.Key]...)[write.Version-1]
+		m.requiref(write.ValueHash == previous.ValueHash, "replacement %d changes the value", applied.number)
+	}
 	applied.applied, m.log[write.Key] = &write, append(m.log[write.Key], write)
-	m.requiref(!applied.IsConditional || write.Version == applied.ExpectedVersion+1, "write %d ignores its condition", applied.number)
+	// A deletion takes the version of a put that it expects, if that is withdrawn for lack of space.
+	isReleased := m.hasLowDisks && write.Tombstone && slices.ContainsFunc(m.operations[:applied.number], func(put *operation) bool {
+		return put.Key == write.Key && put.blocksDeletion
+	})
+	m.requiref(!applied.IsConditional || write.Version == applied.ExpectedVersion+1 || isReleased, "write %d ignores its condition", applied.number)
 }
 
-func (m *model) serveRead(d *driver, step *outbox.Step) {
-	records, generation := map[string]*protocol.Write{}, m.generation
-	for _, key := range step.Keys {
-		if records[key] = nil; m.getVersion(key) > 0 {
-			records[key] = &m.log[key][m.getVersion(key)-1]
-		}
-	}
-	d.advance = func() error {
-		if m.drawFault(m.loss, 6) || generation != m.generation {
-			m.FinishRead(step, nil, m.now)
-			return errTimeout
-		}
-		for _, key := range step.Keys {
-			m.tracef("read of %s: version %d, inspecting %t", key, records[key].GetVersion(), step.IsInspecting())
-			if records[key] == nil || !step.IsInspecting() {
-				continue
+func (m *model) serveRead(call *modelCall, request *outbox.Request) {
+	m.tracef("%s of %v, searching %v", request.Kind, request.Keys, request.Searches)
+	finished, generation := outbox.ReadFinished{Call: call.id, Holders: listHolders(request, m.getLog(), m.log, m.prunedVersions)}, m.generation
+	for _, search := range request.Searches {
+		for _, previous := range search.PreviousWrites {
+			if m.findOperation(previous.Write.OperationID).isSavedInEarlierLog {
+				finished.SavedReceipts = append(finished.SavedReceipts, previous.PreviousReceipt)
 			}
-			m.inspectRecord(records[key])
-		}
-		m.FinishRead(step, records, m.now)
-		return nil
-	}
-}
-
-// inspectRecord passes the retained holders up to record, in the way of package client.
-func (m *model) inspectRecord(record *protocol.Write) {
-	var holders []*protocol.Write
-	for _, version := range m.ListUnresolvedVersions(record.Key, record.Version) {
-		if version > m.prunedVersions[record.Key] {
-			holders = append(holders, &m.log[record.Key][version-1])
 		}
 	}
-	holders = append(holders, record)
-	m.MatchRetry(holders)
-	proof := newModelProof(true)
-	proof.IsInspected = true
-	for _, holder := range holders {
-		m.RecordHolder(holder, proof, m.now)
-	}
-	for _, previous := range m.ListPreviousReceipts(record.Key, record.Version) {
-		if m.findOperation(previous.Write.OperationID).isSavedInEarlierLog {
-			m.RecordSavedInPreviousLog(&previous)
+	call.advance = func() {
+		if m.drawFault(m.loss, 6) || (generation != m.generation && m.random.IntN(2) == 0) {
+			m.handle(outbox.RequestFailed{Call: call.id, Err: []error{errTimeout, clienterror.ErrUnconfirmed}[m.random.IntN(2)], IsRetryable: generation != m.generation})
+		} else if request.Kind == outbox.FetchValue {
+			m.handle(outbox.ValueFetched{Call: call.id, Value: []byte("copy"), ValueHash: finished.Holders[0].Write.ValueHash})
+		} else {
+			m.handle(finished)
 		}
 	}
 }
 
-func (m *model) serveWrites(d *driver, step *outbox.Step) {
+func (m *model) serveWrites(call *modelCall, request *outbox.Request) {
+	if call.isAborted && m.random.IntN(2) == 0 {
+		m.handle(outbox.RequestFailed{Call: call.id, Err: errTimeout})
+		return
+	}
 	var failure error
-	for _, sent := range step.Writes {
+	for _, sent := range request.Writes {
 		m.tracef("write %d is sent as version %d", m.findOperation(sent.Write.OperationID).number, sent.Write.Version)
 		m.requiref(sent.Write.Signature != protocol.Signature{}, "a write is sent without a signature")
 		if m.received = append(m.received, sent.Write); sent.ValueBytes > modelMaxValueBytes && !m.hasLowDisks {
 			failure = protocol.Errorf(protocol.CodeTooLarge, "too large")
 		}
 	}
-	if m.hasLowDisks && !m.isHealthy && !slices.ContainsFunc(step.Writes, func(sent outbox.OutgoingWrite) bool { return sent.ValueBytes <= modelMaxValueBytes }) {
+	if m.hasLowDisks && !m.isHealthy && !slices.ContainsFunc(request.Writes, func(sent outbox.OutgoingWrite) bool { return sent.ValueBytes <= modelMaxValueBytes }) {
 		failure = protocol.Errorf(protocol.CodeNoSpace, "no space")
 	}
 	if m.drawFault(m.loss, 3) {
 		failure = errTimeout
 	}
 	isForged, generation := m.drawFault(m.forgery, 5), m.generation
-	response := outbox.SendResult{Replica: "server", IsConfirmed: !isForged && !m.drawFault(m.forgery, 3)}
-	if !response.IsConfirmed && m.random.IntN(2) == 0 {
-		response.PolicyErr = clienterror.ErrUnconfirmed
+	finished := outbox.SendFinished{Call: call.id, IsConfirmed: !isForged && !m.drawFault(m.forgery, 3)}
+	if !finished.IsConfirmed && m.random.IntN(2) == 0 {
+		finished.PolicyErr = clienterror.ErrUnconfirmed
 	}
-	for index := 0; index < len(step.Writes) && failure == nil; index++ {
-		if step.Writes[index].ValueBytes > modelMaxValueBytes && !m.isHealthy {
-			response.Results = append(response.Results, protocol.WriteResult{Refusal: &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeNoSpace}}})
-			continue
+	answer := outbox.SendAnswered{Call: call.id, Replica: "server", Refusals: make([]error, len(request.Writes)), IsConfirmed: finished.IsConfirmed && m.random.IntN(2) == 0}
+	for index := 0; index < len(request.Writes) && failure == nil; index++ {
+		if request.Writes[index].ValueBytes > modelMaxValueBytes && !m.isHealthy {
+			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeNoSpace}
+		} else if holder := m.answerWrite(request.Writes[index].Write, isForged); holder != nil {
+			answer.Holders = append(answer.Holders, outbox.Holder{Write: *holder, Receipt: newReceipt(m.getLog(), holder)})
+		} else {
+			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeForbidden}
 		}
-		response.Results = append(response.Results, m.answerWrite(step.Writes[index].Write, isForged))
 	}
-	d.advance = func() error {
+	call.advance = func() {
 		if m.drawFault(m.loss, 4) || generation != m.generation {
 			failure = errTimeout
 		}
 		if failure != nil {
-			return m.FailSend(step, failure, m.now)
+			m.handle(outbox.RequestFailed{Call: call.id, Err: failure, IsRetryable: generation != m.generation})
+			return
 		}
-		for _, result := range response.Results {
-			if result.Holder != nil {
-				m.RecordHolder(result.Holder.Entry.Write, newModelProof(response.IsConfirmed && m.random.IntN(2) == 0), m.now)
-			}
-		}
-		d.advance = func() error { m.FinishSend(step, response); return nil }
-		return nil
+		m.handle(answer)
+		call.advance = func() { m.handle(finished) }
 	}
 }
 
-// answerWrite applies write if it can. A forged answer shows another holder on a private branch.
-func (m *model) answerWrite(write protocol.Write, isForged bool) protocol.WriteResult {
+// answerWrite applies write if it can, and returns the holder of its version or nil for a refusal. A forged answer shows another holder on a private branch.
+func (m *model) answerWrite(write protocol.Write, isForged bool) *protocol.Write {
 	if !m.drawFault(m.refusal, 6) {
 		m.applyWrite(write)
 	}
-	refusal := protocol.WriteResult{Refusal: &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeForbidden}}}
-	holder := &protocol.Write{Key: write.Key, Version: write.Version}
-	if !isForged {
-		if write.Version > m.getVersion(write.Key) || write.Version <= m.prunedVersions[write.Key] || m.drawFault(m.refusal, 3) {
-			return refusal
-		}
-		if holder = &m.log[write.Key][write.Version-1]; *holder != write && write.RegistrationVersion != m.getVersion(registrationKey) {
-			return refusal
-		}
+	if isForged {
+		return &protocol.Write{Key: write.Key, Version: write.Version}
 	}
-	return protocol.WriteResult{Holder: &protocol.IndexedEntry{Entry: protocol.Entry{Write: holder}}}
+	if write.Version > m.getVersion(write.Key) || write.Version <= m.prunedVersions[write.Key] || m.drawFault(m.refusal, 3) {
+		return nil
+	}
+	if holder := &m.log[write.Key][write.Version-1]; *holder == write || write.RegistrationVersion == m.getVersion(registrationKey) {
+		return holder
+	}
+	return nil
 }

@@ -14,7 +14,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -61,26 +60,30 @@ func TestRestartSupersedesOnlyPrunedWrites(t *testing.T) {
 // checkModelSeeds with hasNonces gives every seed successors, each with a write nonce.
 func checkModelSeeds(t *testing.T, hasNonces bool) {
 	for seed := range *modelSeedCount {
-		m := newModel(t, seed)
-		m.hasNonces, m.successor = hasNonces, m.successor || hasNonces
-		var backups []storeBackup
-		for index := range 250 {
-			if m.runRandomEvent(); index%25 == 0 {
-				backups = append(backups, storeBackup{maps.Clone(m.records), m.generation})
-			}
+		checkModelSeed(t, seed, hasNonces)
+	}
+}
+
+func checkModelSeed(t *testing.T, seed uint64, hasNonces bool) {
+	m := newModel(t, seed)
+	m.hasNonces, m.successor = hasNonces, m.successor || hasNonces
+	var backups []storeBackup
+	for index := range 250 {
+		if m.runRandomEvent(); index%25 == 0 {
+			backups = append(backups, storeBackup{maps.Clone(m.records), m.generation})
 		}
-		backup := maps.Clone(m.records)
-		m.drain()
-		m.checkOutcomes()
-		if seed%2 == 0 {
-			m.checkCancellationsOnBackup(backup)
-			for _, earlier := range backups {
-				m.checkReportsOnBackup(earlier)
-			}
-		} else {
-			m.checkLossyMigration()
-			m.checkWriteAfterPruning()
+	}
+	backup := maps.Clone(m.records)
+	m.drain()
+	m.checkOutcomes()
+	if seed%2 == 0 {
+		m.checkCancellationsOnBackup(backup)
+		for _, earlier := range backups {
+			m.checkReportsOnBackup(earlier)
 		}
+	} else {
+		m.checkLossyMigration()
+		m.checkWriteAfterPruning()
 	}
 }
 
@@ -88,26 +91,34 @@ func checkModelSeeds(t *testing.T, hasNonces bool) {
 type operation struct {
 	outbox.Mutation
 	number int
-	id     protocol.OperationID
 	// applied is its write in the log, or nil.
 	applied *protocol.Write
 	// lastVersion is the key's version at the last step of its call.
 	lastVersion uint64
 	// state is the latest one reported. isRefused says that a report promised that it never applies.
-	state                 outbox.State
-	isRefused, isCanceled bool
+	state                                outbox.State
+	isRefused, isCanceled, isReplacement bool
+	// blocksDeletion says that it was withdrawn for lack of space.
+	blocksDeletion bool
 	// isSavedInEarlierLog says that the store had its receipt at a migration, and that the old log saved it.
 	isSavedInEarlierLog bool
+	// mayRegress says that a migration may have lost its receipt since the latest report.
+	mayRegress bool
+	// isConfirmed says that a report showed a confirmed receipt, and that no migration has lost confirmed writes since.
+	isConfirmed bool
 	// lowestRestoredVersion is the lowest version that it may hold if the store of the latest restart is a backup, or 0.
 	lowestRestoredVersion uint64
 }
 
-// driver is a call, or the resend loop if call is nil.
-type driver struct {
-	call       *outbox.Call
+// modelCall is a call of the outbox.
+type modelCall struct {
+	id         outbox.CallID
 	operations []*operation
-	// advance runs the next phase of the present step. It is nil between steps.
-	advance func() error
+	// canceled is the target of a cancellation, or nil.
+	canceled *operation
+	// advance runs the next phase of the running request. It is nil between requests.
+	advance   func()
+	isAborted bool
 }
 
 // faults are the kinds of event that one seed uses.
@@ -116,13 +127,11 @@ type faults struct {
 }
 
 type model struct {
-	*outbox.Outbox
+	testDriver
 	faults
 	modelServer
-	t         *testing.T
 	seed      uint64
 	random    *rand.Rand
-	now       time.Duration
 	trace     []string
 	isHealthy bool
 	hasNonces bool
@@ -131,15 +140,15 @@ type model struct {
 	// supersededWithoutPruningErr names a write that was superseded although the entry of its latest version was not pruned.
 	supersededWithoutPruningErr error
 
-	signingKey      *protocol.PrivateKey
-	records, values map[uint64][]byte
-	uncommitted     []outbox.Effects
-	drivers         []*driver
-	operations      []*operation
+	signer protocol.PublicKey
+	// calls starts with the background call.
+	calls      []*modelCall
+	operations []*operation
 }
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{t: t, seed: seed, random: rand.New(rand.NewPCG(seed, 0)), records: map[uint64][]byte{}, values: map[uint64][]byte{}}
+	m := &model{testDriver: newTestDriver(t), seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
+	m.onEffects = m.recordEffects
 	for _, fault := range []*bool{&m.refusal, &m.forgery, &m.otherWriter, &m.rotation, &m.storeError, &m.pruning, &m.successor, &m.missingKey} {
 		*fault = m.random.IntN(3) == 0
 	}
@@ -167,7 +176,7 @@ func (m *model) drawFault(isEnabled bool, period int) bool {
 func (m *model) runRandomEvent() {
 	key := modelKeys[m.random.IntN(3)/2]
 	switch m.now += time.Duration(m.random.IntN(300)) * time.Millisecond; {
-	case m.drawFault(m.signingKey != nil && len(m.drivers) < 4, 8):
+	case m.drawFault(m.signer != protocol.PublicKey{} && len(m.calls) < 4, 8):
 		m.submit(key)
 	case m.drawFault(len(m.operations) > 0, 25):
 		m.cancel(m.operations[max(0, len(m.operations)-1-m.random.IntN(4))])
@@ -175,7 +184,7 @@ func (m *model) runRandomEvent() {
 		m.restart()
 	case m.drawFault(m.otherWriter, 20):
 		m.tracef("another client writes %s version %d", key, m.getVersion(key)+1)
-		m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true, Binding: m.getLog().GetBinding()})
+		m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true, Binding: m.getLog().Binding})
 	case m.drawFault(len(m.received) > 0, 15):
 		m.applyWrite(m.received[max(0, len(m.received)-1-m.random.IntN(6))])
 	case m.drawFault(m.rotation, 100):
@@ -191,14 +200,20 @@ func (m *model) runRandomEvent() {
 			m.saveReceiptedWrites()
 		}
 		m.generation++
-		m.StartSuccessorLog(m.getLog())
+		m.replaceLog(m.hasNonces && m.random.IntN(2) == 0)
 	case m.drawFault(true, 40):
-		m.ApplyProgress(func(outbox.Receipt) outbox.State { return outbox.Saved }, 2*m.random.Uint64N(2))
+		progress := outbox.Progress{SavedSize: 2, ConsistentSize: 2 * m.random.Uint64N(2)}
+		for listed := range m.ListWrites() {
+			if listed.State == outbox.Receipted && listed.Receipt.Log == m.getLog().ID {
+				progress.SavedReceipts = append(progress.SavedReceipts, listed.Receipt)
+			}
+		}
+		m.handle(progress)
 	default:
-		m.advanceDriver(m.drivers[m.random.IntN(len(m.drivers))])
+		m.advanceCall(m.calls[m.random.IntN(len(m.calls))])
 	}
 	if m.random.IntN(4) > 0 {
-		_ = m.commit()
+		_ = m.tryCommit()
 	}
 }
 
@@ -211,219 +226,243 @@ func (m *model) saveReceiptedWrites() {
 	}
 }
 
-func (m *model) getLog() *protocol.Log { return newSuccessorLog(uint64(m.generation), m.hasNonces) }
+func (m *model) getLog() outbox.Log { return newLog(uint64(m.generation), m.hasNonces) }
+
+// replaceLog commits at once, because a driver stores its log together with the outbox's changes.
+func (m *model) replaceLog(keepsConfirmedWrites bool) {
+	m.commit()
+	for _, earlier := range m.operations {
+		earlier.isConfirmed = earlier.isConfirmed && keepsConfirmedWrites
+		earlier.mayRegress = earlier.state == outbox.Receipted && !earlier.isConfirmed
+	}
+	m.handle(outbox.LogReplaced{Log: m.getLog(), KeepsConfirmedWrites: keepsConfirmedWrites})
+	m.commit()
+	for _, earlier := range m.operations {
+		earlier.mayRegress = false
+	}
+}
 
 func (m *model) rotateKey() {
-	m.publisherKey = protocoltest.NewKey(fmt.Sprint("alice", m.getVersion(registrationKey)))
-	public := m.publisherKey.Public()
-	m.log[registrationKey] = append(m.log[registrationKey], protocol.Write{Key: registrationKey, Version: m.getVersion(registrationKey) + 1, ValueHash: protocol.HashBytes(public[:])})
+	version := m.getVersion(registrationKey) + 1
+	m.publisherKey = protocol.PublicKey{byte(version/3 + 1)} // The owner may register the same key again.
+	m.log[registrationKey] = append(m.log[registrationKey], protocol.Write{Key: registrationKey, Version: version, ValueHash: protocol.Hash(m.publisherKey)})
 	m.tracef("rotation")
 }
 
 // restart loses everything that is not committed.
 func (m *model) restart() {
-	if m.signingKey = m.publisherKey; m.drawFault(m.missingKey, 2) {
-		m.signingKey = nil
+	if m.signer = m.publisherKey; m.drawFault(m.missingKey, 2) {
+		m.signer = protocol.PublicKey{}
 	}
-	m.tracef("restart, with a key: %t", m.signingKey != nil)
-	seed := protocol.HashBytes(fmt.Append(nil, m.random.Uint64()))
-	m.Outbox = outbox.New(outbox.Config{Limits: outbox.DefaultLimits(), Log: m.getLog(), SigningKey: m.signingKey, Seed: seed, HasStore: true})
-	m.drivers, m.uncommitted = []*driver{{}}, nil
-	for _, sequence := range slices.Sorted(maps.Keys(m.records)) {
-		var record outbox.Record
-		m.requiref(wire.Decode(m.records[sequence], &record) == nil, "record %d does not decode", sequence)
-		m.Restore(record)
-		if restored := m.findOperation(record.Write.OperationID); record.State == outbox.Pending || record.State == outbox.Withdrawn {
-			if restored.lowestRestoredVersion = record.Write.Version; record.IsQueued && record.IsUnconditional {
-				restored.lowestRestoredVersion = record.KnownVersion + 1
+	m.tracef("restart, with key %d", m.signer[0])
+	m.calls = []*modelCall{{id: outbox.Background}}
+	for _, record := range m.listRecords() {
+		// The application may see a receipt before it is stored.
+		restored := m.findOperation(record.Write.OperationID)
+		if restored.state, restored.isConfirmed = record.State, record.State == outbox.Receipted && record.IsConfirmed; record.State == outbox.Pending || record.State == outbox.Withdrawn {
+			lowestVersion := record.Write.Version
+			if record.IsQueued && record.IsUnconditional {
+				lowestVersion = record.KnownVersion + 1
 			}
+			restored.lowestRestoredVersion = min(lowestVersion, cmp.Or(record.CopyVersions.First, lowestVersion))
 		}
 	}
+	m.open(outbox.Config{Limits: outbox.DefaultLimits(), Log: m.getLog(), Signer: m.signer, SignerHash: protocol.Hash(m.signer), HasStore: true})
 }
 
-// commit fails before or after it has changed the store, or succeeds.
-func (m *model) commit() (err error) {
-	m.takeEffects()
-	isFailing := m.drawFault(m.storeError, 4)
-	if !isFailing || m.random.IntN(4) == 0 {
-		for _, effects := range m.uncommitted {
-			storeEffects(&effects, m.records, m.values)
+// tryCommit fails before or after it has changed the store, or succeeds.
+func (m *model) tryCommit() (err error) {
+	if m.drawFault(m.storeError && m.hasUncommitted(), 4) {
+		if err = errStore; m.random.IntN(4) == 0 {
+			m.writeStore()
 		}
+		m.handle(outbox.CommitFailed{Err: err, AbsentSequences: slices.DeleteFunc(m.ListUnstored(), func(sequence uint64) bool { return m.records[sequence] != nil })})
+		return err
 	}
-	if isFailing {
-		err = errStore
-		m.FailCommit(err, func(sequence uint64) bool { return m.records[sequence] != nil })
-	} else {
-		m.uncommitted = nil
-		m.FinishCommit(m.CountChanges())
-	}
-	m.takeEffects()
+	m.commit()
 	for listed := range m.ListWrites() {
 		m.recordReport(m.findOperation(listed.Write.OperationID), listed)
 	}
-	return err
+	return nil
 }
 
-func (m *model) takeEffects() outbox.Effects {
-	effects := m.TakeEffects()
-	m.uncommitted = append(m.uncommitted, effects)
-	for index, event := range effects.Events {
-		if reported := m.findOperation(event.Write.OperationID); reported != nil {
-			m.recordReport(reported, &effects.Events[index])
-		}
+func (m *model) recordEffects(effects *outbox.Effects) {
+	for index, report := range effects.Reports {
+		m.recordReport(m.findOperation(report.Write.OperationID), &effects.Reports[index])
 	}
-	return effects
+	for _, call := range m.calls {
+		call.isAborted = call.isAborted || slices.Contains(effects.Aborted, call.id)
+	}
+	// A listing is ahead of the reports, and must be true too.
+	for listed := range m.ListWrites() {
+		m.checkStatus(m.findOperation(listed.Write.OperationID), listed)
+	}
 }
 
 func (m *model) findOperation(id protocol.OperationID) *operation {
 	for _, candidate := range m.operations {
-		if candidate.id == id && id != (protocol.OperationID{}) {
+		if candidate.OperationID == id {
 			return candidate
 		}
 	}
 	return nil
 }
 
+func (m *model) addOperation(key string) *operation {
+	added := &operation{Mutation: outbox.Mutation{OperationID: m.createOperationID(), Key: key}, number: len(m.operations), lastVersion: m.getVersion(key)}
+	m.operations = append(m.operations, added)
+	return added
+}
+
+func (m *model) startCall(operations ...*operation) *modelCall {
+	call := &modelCall{id: m.createCallID(), operations: operations}
+	submit := outbox.Submit{Call: call.id, RequiresConfirmation: m.random.IntN(2) == 0}
+	for _, next := range operations {
+		m.tracef("call %d: %s, %d bytes, conditional %t on %d", next.number, next.Key, len(next.Value), next.IsConditional, next.ExpectedVersion)
+		submit.Mutations = append(submit.Mutations, next.Mutation)
+	}
+	m.calls = append(m.calls, call)
+	m.handle(submit)
+	return call
+}
+
 func (m *model) submit(key string) {
-	d, keys := new(driver), []string{key}
+	keys := []string{key}
 	if m.random.IntN(5) == 0 {
 		keys = modelKeys
 	}
-	var mutations []outbox.Mutation
+	var operations []*operation
 	for _, key := range keys {
-		next := &operation{Mutation: outbox.Mutation{Key: key}, number: len(m.operations), lastVersion: m.getVersion(key)}
+		next := m.addOperation(key)
 		if m.random.IntN(3) > 0 {
 			if next.Value = fmt.Append(nil, next.number); m.drawFault(m.refusal, 4) {
 				next.Value = append(next.Value, make([]byte, modelMaxValueBytes)...)
 			}
-			next.ValueHash = protocol.HashBytes(next.Value)
+			next.ValueHash = protocol.Hash{byte(next.number + 1)}
 		}
 		if m.random.IntN(5) == 0 {
 			next.IsConditional, next.ExpectedVersion = true, []uint64{0, m.getVersion(key), m.getVersion(key) + 1}[m.random.IntN(3)]
 		}
-		m.tracef("call %d: %s, %d bytes, conditional %t on %d", next.number, key, len(next.Value), next.IsConditional, next.ExpectedVersion)
-		m.operations, d.operations, mutations = append(m.operations, next), append(d.operations, next), append(mutations, next.Mutation)
+		operations = append(operations, next)
 	}
-	d.call = m.Submit(mutations, m.now)
-	m.drivers = append(m.drivers, d)
+	m.startCall(operations...)
 }
 
-func (m *model) cancel(canceled *operation) {
-	if canceled.state != "" {
-		m.tracef("cancel %d", canceled.number)
-		canceled.isCanceled = true
-		m.Withdraw(canceled.id)
+func (m *model) cancel(canceled *operation) *modelCall {
+	if canceled.state == "" {
+		return nil
 	}
+	replacement := m.addOperation(canceled.Key)
+	m.tracef("cancel %d, with replacement %d", canceled.number, replacement.number)
+	call := &modelCall{id: m.createCallID(), operations: []*operation{replacement}, canceled: canceled}
+	canceled.isCanceled, replacement.isReplacement, m.calls = true, true, append(m.calls, call)
+	m.handle(outbox.Cancel{Call: call.id, OperationID: canceled.OperationID, ReplacementID: replacement.OperationID})
+	return call
 }
 
-// advanceDriver starts a step or runs one phase of it, in the way of package client.
-func (m *model) advanceDriver(d *driver) {
-	for _, running := range d.operations {
+// advanceCall starts a request or runs one phase of it, in the way of package client.
+func (m *model) advanceCall(call *modelCall) {
+	for _, running := range call.operations {
 		running.lastVersion = m.getVersion(running.Key)
 	}
-	var cause error
-	if advance := d.advance; advance != nil {
-		d.advance = nil
-		cause = advance()
-	} else if m.drawFault(m.loss, 8) {
-		cause = errTimeout
-	} else {
-		cause = m.startStep(d)
-	}
-	if d.call == nil || d.advance != nil {
+	if advance := call.advance; advance != nil {
+		call.advance = nil
+		advance()
 		return
 	}
-	if cause != nil {
-		m.Detach(d.call, cause)
+	if call.id != outbox.Background && (m.drawFault(m.loss, 8) || m.drawFault(call.canceled != nil, 4)) {
+		m.handle(outbox.Detach{Call: call.id, Cause: errTimeout})
 	}
-	if d.call.IsDone() {
-		m.drivers = slices.DeleteFunc(m.drivers, func(other *driver) bool { return other == d })
-		commitErr := m.commit()
-		for index := range d.call.Results {
-			m.recordResult(d.operations[index], &d.call.Results[index], commitErr)
+	call.isAborted = false
+	polled := m.handle(outbox.Poll{Call: call.id})
+	switch request, err := polled.Request, m.tryCommit(); {
+	case polled.IsDone && call.id != outbox.Background:
+		m.calls = slices.DeleteFunc(m.calls, func(other *modelCall) bool { return other == call })
+		for index, result := range m.handle(outbox.Collect{Call: call.id, CommitErr: err}).Results {
+			m.checkResult(call, call.operations[index], &result)
 		}
+	case request == nil:
+	case request.Kind != outbox.Send:
+		call.advance = func() { m.serveRead(call, request) }
+	case err != nil:
+		m.handle(outbox.RequestFailed{Call: call.id, Err: err})
+	default:
+		call.advance = func() { m.serveWrites(call, request) }
 	}
 }
 
-func (m *model) startStep(d *driver) error {
-	var step *outbox.Step
-	if d.call == nil {
-		step = m.NextResend(m.now)
-	} else {
-		step = m.NextStep(d.call, m.now)
+func (m *model) finishCall(call *modelCall) {
+	for stepCount := 0; stepCount < 100 && slices.Contains(m.calls, call); stepCount++ {
+		m.now += 100 * time.Millisecond
+		m.advanceCall(call)
 	}
-	for _, record := range m.takeEffects().Stored {
-		m.assignOperationID(&record.Write)
-	}
-	switch err := m.commit(); {
-	case step == nil:
-	case len(step.Keys) > 0:
-		d.advance = func() error { m.serveRead(d, step); return nil }
-	case len(step.Writes) > 0 && err != nil:
-		m.DiscardSend(step, err, m.now)
-		return err
-	case len(step.Writes) > 0:
-		d.advance = func() error { m.serveWrites(d, step); return nil }
-	}
-	return nil
-}
-
-// assignOperationID gives the ID of a new write to the earliest unfinished mutation of its key that has none.
-func (m *model) assignOperationID(write *protocol.Write) {
-	for _, d := range m.drivers {
-		for index, next := range d.operations {
-			if next.Key == write.Key && next.id == (protocol.OperationID{}) && d.call.Results[index].Err == nil && m.findOperation(write.OperationID) == nil {
-				next.id = write.OperationID
-			}
-		}
-	}
-	signed := m.findOperation(write.OperationID)
-	m.requiref(signed != nil && signed.ValueHash == write.ValueHash, "%s version %d is signed out of order, or with a second operation ID", write.Key, write.Version)
 }
 
 // drain ends the faults, and runs a client with the signing key until it has nothing to send. The server then replays all that it has received.
 func (m *model) drain() {
-	if m.isHealthy = true; m.signingKey == nil || m.random.IntN(2) == 0 {
+	if m.isHealthy = true; m.signer == (protocol.PublicKey{}) || m.random.IntN(2) == 0 {
 		m.restart()
 	}
 	m.tracef("no more faults")
 	for range 2000 {
 		m.now += time.Second
-		for _, d := range slices.Clone(m.drivers) {
-			m.advanceDriver(d)
+		for _, call := range slices.Clone(m.calls) {
+			m.advanceCall(call)
 		}
-		_, hasFirst := m.FindLastPending(modelKeys[0])
-		if _, hasSecond := m.FindLastPending(modelKeys[1]); !hasFirst && !hasSecond && len(m.drivers) == 1 {
+		if len(m.calls) == 1 && m.calls[0].advance == nil && !slices.ContainsFunc(slices.Collect(m.ListWrites()), awaitsRequest) {
 			break
 		}
 	}
-	_ = m.commit()
-	m.requiref(len(m.drivers) == 1, "%d calls never end", len(m.drivers)-1)
+	_ = m.tryCommit()
+	m.requiref(len(m.calls) == 1, "%d calls never end", len(m.calls)-1)
 	for _, write := range m.received {
 		m.applyWrite(write)
 	}
 }
 
-func (m *model) recordResult(reported *operation, result *outbox.Result, commitErr error) {
+func awaitsRequest(status *outbox.Status) bool {
+	return status.State == outbox.Pending || (status.IsStopped && status.IsQueued)
+}
+
+func (m *model) checkResult(call *modelCall, reported *operation, result *outbox.Result) {
 	m.tracef("call %d returns %q version %d: %v", reported.number, result.State, result.Write.Version, result.Err)
-	status, found := m.FindWrite(reported.id)
-	switch {
-	case result.State == "":
+	_, isFound := m.FindWrite(reported.OperationID)
+	switch isUnknown := errors.Is(result.Err, clienterror.ErrUnknownOutcome); {
+	case call.canceled != nil:
+		m.requiref(result.Err != nil || result.State == outbox.Failed, "the cancellation of write %d succeeds in state %q", call.canceled.number, result.State)
+		m.checkStatus(call.canceled, &result.Status)
+	case result.State == "" && !isUnknown:
 		reported.isRefused = true
 		m.requiref(reported.applied == nil && reported.state == "", "call %d returns no write, although it has one", reported.number)
-	case commitErr != nil && status.State == outbox.Pending:
-		m.recordReport(reported, &status)
 	default:
-		m.requiref(result.State != outbox.Pending || (found && errors.Is(result.Err, clienterror.ErrUnknownOutcome)), "call %d returns a pending write that is not in the outbox", reported.number)
-		m.recordReport(reported, &result.Status)
+		m.requiref(result.State != outbox.Pending || (isFound && isUnknown), "call %d returns a pending write that is not in the outbox", reported.number)
+		m.checkStatus(reported, &result.Status)
 	}
 }
 
+// laterStates has the states that may follow each state, besides itself.
+var laterStates = map[outbox.State][]outbox.State{
+	"":               outbox.StoredStates,
+	outbox.Pending:   outbox.StoredStates,
+	outbox.Withdrawn: {outbox.Receipted, outbox.Saved, outbox.Failed, outbox.Superseded},
+	outbox.Receipted: {outbox.Saved, outbox.Dropped},
+}
+
+// recordReport takes a stored state.
 func (m *model) recordReport(reported *operation, status *outbox.Status) {
 	if reported.state != status.State {
 		m.tracef("write %d is %s with version %d: %v", reported.number, status.State, status.Write.Version, status.Problem)
+		m.requiref(slices.Contains(laterStates[reported.state], status.State) || (reported.mayRegress && status.State == outbox.Pending),
+			"write %d moves back from %s to %s", reported.number, reported.state, status.State)
 	}
-	switch reported.state = status.State; status.State {
+	reported.state, reported.isConfirmed = status.State, reported.isConfirmed || (status.State == outbox.Receipted && status.IsConfirmed)
+	m.checkStatus(reported, status)
+}
+
+func (m *model) checkStatus(reported *operation, status *outbox.Status) {
+	switch status.State {
+	case outbox.Withdrawn:
+		reported.blocksDeletion = reported.blocksDeletion || (m.hasLowDisks && len(reported.Value) > modelMaxValueBytes)
 	case outbox.Failed:
 		reported.isRefused = true
 		m.requiref(reported.applied == nil, "write %d is reported as failed, but was applied", reported.number)
@@ -442,17 +481,13 @@ func (m *model) recordReport(reported *operation, status *outbox.Status) {
 }
 
 func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
-	return failed.isCanceled || failed.IsConditional || len(failed.Value) > modelMaxValueBytes || status.Write.RegistrationVersion < m.getVersion(registrationKey) ||
+	return failed.isCanceled || failed.isReplacement || failed.IsConditional || len(failed.Value) > modelMaxValueBytes || status.Write.RegistrationVersion < m.getVersion(registrationKey) ||
 		slices.ContainsFunc(m.log[failed.Key], func(holder protocol.Write) bool { return m.findOperation(holder.OperationID) == nil })
 }
 
 func (m *model) checkOutcomes() {
 	for _, checked := range m.operations {
-		if checked.state == outbox.Withdrawn && checked.IsConditional && checked.lowestRestoredVersion > 0 && !checked.isCanceled {
-			m.inspectWithdrawn(checked.Key)
-			_ = m.commit()
-		}
-		if status, found := m.FindWrite(checked.id); found {
+		if status, found := m.FindWrite(checked.OperationID); found {
 			m.recordReport(checked, &status)
 		}
 		m.requiref(checked.state != outbox.Pending, "write %d has no outcome", checked.number)
@@ -462,11 +497,12 @@ func (m *model) checkOutcomes() {
 
 // checkCancellationsOnBackup restores records, and cancels each of its pending writes that has applied since.
 func (m *model) checkCancellationsOnBackup(records map[uint64][]byte) {
-	m.records = records
+	m.isOnBackup = true
 	for _, canceled := range m.operations {
 		if canceled.applied != nil {
+			m.records = maps.Clone(records)
 			m.restart()
-			status, _ := m.Withdraw(canceled.id)
+			status := m.withdraw(canceled.OperationID)
 			m.requiref(status.State != outbox.Failed, "the cancellation of write %d fails it on a backup, but it was applied", canceled.number)
 		}
 	}
@@ -483,36 +519,33 @@ func (m *model) checkReportsOnBackup(backup storeBackup) {
 	m.tracef("restored backup")
 	m.records, m.isOnBackup = maps.Clone(backup.records), true
 	if m.restart(); backup.generation != m.generation {
-		m.StartSuccessorLog(m.getLog())
+		m.replaceLog(false)
 	}
 	for range 40 {
 		m.now += time.Second
-		m.advanceDriver(m.drivers[0])
+		for _, call := range slices.Clone(m.calls) {
+			m.advanceCall(call)
+		}
 		for _, canceled := range m.operations {
-			if status, _ := m.FindWrite(canceled.id); status.State == outbox.Pending && m.random.IntN(12) == 0 {
-				if m.cancel(canceled); m.random.IntN(2) == 0 {
-					m.inspectWithdrawn(canceled.Key)
+			if status, _ := m.FindWrite(canceled.OperationID); status.State == outbox.Pending && m.random.IntN(12) == 0 {
+				if m.random.IntN(2) == 0 {
+					m.cancel(canceled)
+				} else {
+					m.withdraw(canceled.OperationID)
 				}
 			}
 		}
-		_ = m.commit()
+		_ = m.tryCommit()
 	}
-}
-
-// inspectWithdrawn does the read with which package client ends a cancellation.
-func (m *model) inspectWithdrawn(key string) {
-	if m.getVersion(key) > 0 {
-		m.inspectRecord(&m.log[key][m.getVersion(key)-1])
-	}
-	m.FailRevoked(key, m.getVersion(key), m.getVersion(registrationKey))
-	m.SupersedeWithdrawn(key, m.getVersion(key))
 }
 
 // checkLossyMigration starts a successor without the client's writes, in which another client's pruned entries have their versions.
 func (m *model) checkLossyMigration() {
 	m.tracef("successor log without the unsaved writes")
+	m.generation, m.received = m.generation+1, nil
+	m.replaceLog(false)
 	for _, lost := range m.operations {
-		if lost.state == outbox.Receipted {
+		if lost.state == outbox.Pending {
 			lost.applied, lost.isSavedInEarlierLog = nil, false
 		}
 	}
@@ -522,9 +555,6 @@ func (m *model) checkLossyMigration() {
 			m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: version + 1, Tombstone: true})
 		}
 	}
-	m.generation, m.received = m.generation+1, nil
-	m.StartSuccessorLog(m.getLog())
-	_ = m.commit()
 	m.drain()
 	m.checkOutcomes()
 }
@@ -533,15 +563,10 @@ func (m *model) checkLossyMigration() {
 func (m *model) checkWriteAfterPruning() {
 	key := modelKeys[0]
 	m.restart()
-	m.ObserveVersion(key, m.getVersion(key), m.now)
+	m.handle(outbox.VersionRead{Key: key, Version: m.getVersion(key)})
 	for range 2 {
-		next := &operation{Mutation: outbox.Mutation{Key: key}, number: len(m.operations)}
-		d := &driver{call: m.Submit([]outbox.Mutation{next.Mutation}, m.now), operations: []*operation{next}}
-		m.operations, m.drivers = append(m.operations, next), append(m.drivers, d)
-		for stepCount := 0; stepCount < 100 && slices.Contains(m.drivers, d); stepCount++ {
-			m.now += 100 * time.Millisecond
-			m.advanceDriver(d)
-		}
+		next := m.addOperation(key)
+		m.finishCall(m.startCall(next))
 		m.requiref(next.state == outbox.Receipted, "write %d is %s without a fault", next.number, next.state)
 		for range 2 {
 			m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true})

@@ -10,9 +10,9 @@ import (
 
 // runOverlappingCalls submits one call for each value before any of them takes a step.
 func (h *harness) runOverlappingCalls(values ...string) (results []outbox.Result) {
-	var calls []*outbox.Call
+	var calls []outbox.CallID
 	for _, value := range values {
-		calls = append(calls, h.Submit([]outbox.Mutation{h.newPut("key", value)}, h.now))
+		calls = append(calls, h.submit(h.newPut("key", value)))
 	}
 	for _, call := range calls {
 		results = append(results, h.finishCall(call)...)
@@ -45,7 +45,7 @@ func TestCancelingOneOfTwoOverlappingPutsKeepsTheOther(t *testing.T) {
 	h.isBlocked = true
 	results := h.runOverlappingCalls("first", "second")
 	h.isBlocked = false
-	h.Withdraw(results[0].Write.OperationID)
+	h.withdraw(results[0].Write.OperationID)
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[second]")
 }
@@ -53,14 +53,14 @@ func TestCancelingOneOfTwoOverlappingPutsKeepsTheOther(t *testing.T) {
 // A second read could outlast the call, and the write would then fail because of the client's own withdrawn one.
 func TestUnsentWriteMovesUpWithoutAnotherRead(t *testing.T) {
 	h, results := startWithBlockedWrites(t, "canceled")
-	h.Withdraw(results[0].Write.OperationID)
-	h.ObserveVersion("key", 1, h.now)
+	h.withdraw(results[0].Write.OperationID)
+	h.handle(outbox.VersionRead{Key: "key", Version: 1})
 	h.replayReceived()
 	h.now += h.config.MaxSentVersionAge
-	call := h.Submit([]outbox.Mutation{h.newPut("key", "deleted")}, h.now)
-	h.expectError(h.performStep(h.NextStep(call, h.now)), nil)
+	call := h.submit(h.newPut("key", "deleted"))
+	h.performRequest(call, h.poll(call).Request)
 	h.now += h.config.VersionLifetime
-	step := h.NextStep(call, h.now)
-	h.expectEqual("writes of the next step", len(step.Writes), 1)
-	h.expectEqual("version", step.Writes[0].Write.Version, 3)
+	request := h.poll(call).Request
+	h.expectEqual("writes of the next request", len(request.Writes), 1)
+	h.expectEqual("version", request.Writes[0].Write.Version, 3)
 }

@@ -30,7 +30,7 @@ func startWithBlockedWrites(t *testing.T, values ...string) (h *harness, results
 
 func TestDeletionFollowsATimedOutPutEvenWithoutTheSigningKey(t *testing.T) {
 	h, _ := startWithBlockedWrites(t, "new", "deleted")
-	h.config.SigningKey = nil
+	h.config.Signer = protocol.PublicKey{}
 	h.restart()
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[old new deleted]")
@@ -65,12 +65,12 @@ func TestConditionIsEvaluatedAfterThePendingWrites(t *testing.T) {
 }
 
 func TestWriteBehindAWithdrawnOneAppliesInEitherCase(t *testing.T) {
-	for isReplayed, expected := range map[bool][2]string{false: {"[old deleted]", "[failed receipted]"}, true: {"[old new deleted]", "[receipted receipted]"}} {
+	for replayCount, expected := range [][2]string{{"[old deleted]", "[failed receipted]"}, {"[old new deleted]", "[receipted receipted]"}} {
 		h, results := startWithBlockedWrites(t, "new", "deleted")
-		status, _ := h.Withdraw(results[0].Write.OperationID)
+		status := h.withdraw(results[0].Write.OperationID)
 		h.expectEqual("state", status.State, outbox.Withdrawn)
 		h.commit()
-		if h.restart(); isReplayed {
+		if h.restart(); replayCount > 0 {
 			h.replayReceived()
 		}
 		h.resendFor(time.Minute)
@@ -81,10 +81,9 @@ func TestWriteBehindAWithdrawnOneAppliesInEitherCase(t *testing.T) {
 
 func TestWithdrawingAnUnsentWriteFailsIt(t *testing.T) {
 	h, results := startWithBlockedWrites(t, "first", "second", "third")
-	status, _ := h.Withdraw(results[1].Write.OperationID)
+	status := h.withdraw(results[1].Write.OperationID)
 	h.expectEqual("state of a restored write before a read", status.State, outbox.Withdrawn)
-	h.SupersedeWithdrawn("key", 1)
-	status, _ = h.Withdraw(results[1].Write.OperationID)
+	status = h.cancel(results[1].Write.OperationID)
 	h.expectEqual("state", status.State, outbox.Failed)
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[old first third]")
@@ -138,17 +137,17 @@ func TestRefusalByEveryReplicaLeavesTheOutcomeUnknown(t *testing.T) {
 
 func TestConcurrentPutsShareTheNextRequest(t *testing.T) {
 	h := newHarness(t)
-	h.ObserveVersion("key", 0, h.now)
-	first := h.Submit([]outbox.Mutation{h.newPut("key", "0")}, h.now)
-	inFlight := h.NextStep(first, h.now)
-	var later []*outbox.Call
+	h.handle(outbox.VersionRead{Key: "key"})
+	first := h.submit(h.newPut("key", "0"))
+	inFlight := h.poll(first).Request
+	var later []outbox.CallID
 	for _, value := range []string{"1", "2", "3"} {
-		later = append(later, h.Submit([]outbox.Mutation{h.newPut("key", value)}, h.now))
-		h.expectEqual("writes sent during another request", len(h.NextStep(later[len(later)-1], h.now).Writes), 0)
+		later = append(later, h.submit(h.newPut("key", value)))
+		h.expectEqual("a request starts during another", h.poll(later[len(later)-1]).Request != nil, false)
 	}
-	h.Detach(later[1], errTimeout)
-	h.expectEqual("state of a mutation that timed out unsigned", later[1].Results[0].State, "")
-	h.expectError(h.performStep(inFlight), nil)
+	h.handle(outbox.Detach{Call: later[1], Cause: errTimeout})
+	h.expectEqual("state of a mutation that timed out unsigned", h.finishCall(later[1])[0].State, "")
+	h.performRequest(first, inFlight)
 	h.finishCall(later[0])
 	h.finishCall(later[2])
 	h.expectEqual("values", h.listValues("key"), "[0 1 3]")
@@ -167,7 +166,7 @@ func TestConcurrentPutsShareTheNextRequest(t *testing.T) {
 
 func TestEachCallGetsTheResultOfItsOwnConfirmationPolicy(t *testing.T) {
 	h := newHarness(t)
-	relaxed, strict := h.Submit([]outbox.Mutation{h.newPut("key", "0")}, h.now), h.Submit([]outbox.Mutation{h.newPut("key", "1")}, h.now)
+	relaxed, strict := h.submit(h.newPut("key", "0")), h.submit(h.newPut("key", "1"))
 	h.expectError(h.finishCall(relaxed)[0].Err, nil)
 	h.expectEqual("values", h.listValues("key"), "[0]")
 	h.policyErr = clienterror.ErrUnconfirmed
@@ -184,7 +183,7 @@ func TestSuccessorLogGetsTheWritesAgainAndAGapBlocksNothing(t *testing.T) {
 		h.runCall(h.newPut("key", value), h.newPut("gap", value))
 	}
 	clear(h.log)
-	h.StartSuccessorLog(testLog)
+	h.replaceLog(outbox.LogReplaced{Log: newLog(1, false)})
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[first second]")
 	h.expectEqual("states", h.listStates(), "[receipted pending receipted pending]")
@@ -220,7 +219,7 @@ func TestWritesApplyInOrderOrAreReportedUnderRandomFaults(t *testing.T) {
 				h.resendFor(time.Duration(random.IntN(50)) * time.Millisecond)
 			case 4:
 				if len(results) > 0 {
-					h.Withdraw(results[max(0, len(results)-1-random.IntN(3))].Write.OperationID)
+					h.withdraw(results[max(0, len(results)-1-random.IntN(3))].Write.OperationID)
 					h.commit()
 				}
 			default:
@@ -248,15 +247,15 @@ func TestWritesApplyInOrderOrAreReportedUnderRandomFaults(t *testing.T) {
 func TestBacklogOfOneKeyDrainsWithLinearlyManyWakeups(t *testing.T) {
 	const callCount = 16 * protocol.MaxRequestWrites
 	h := newHarness(t)
-	var calls []*outbox.Call
+	var calls []outbox.CallID
 	for range callCount {
-		calls = append(calls, h.Submit([]outbox.Mutation{h.newPut("key", "value")}, h.now))
+		calls = append(calls, h.submit(h.newPut("key", "value")))
 	}
 	// Like a driver, it advances a call that waits only after an effect wakes it.
-	h.woken = append(h.woken, calls[0])
+	h.woken = calls[:1:1]
 	for index := 0; index < len(h.woken); index++ { //nolint:intrange // The loop appends to h.woken.
-		for step := h.NextStep(h.woken[index], h.now); step != nil && len(step.Keys)+len(step.Writes) > 0; step = h.NextStep(h.woken[index], h.now) {
-			h.expectError(h.performStep(step), nil)
+		for request := h.poll(h.woken[index]).Request; request != nil; request = h.poll(h.woken[index]).Request {
+			h.performRequest(h.woken[index], request)
 		}
 		h.commit()
 	}

@@ -1,64 +1,88 @@
 package outbox
 
 import (
-	"cmp"
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// keyQueue orders the unresolved writes of one key. Only the first is ever sent.
+// ErrWithdrawn is documented under the same name in package client.
+var ErrWithdrawn = errors.New("write was withdrawn")
+
+// keyQueue holds the unresolved writes of one key.
 type keyQueue struct {
 	key string
-	// pending is ascending by sequence number, and only its last write can have a task. The tasks in waiting follow, and are not signed yet.
-	pending []*write
+	// pending and stopped are ascending by sequence number. Only the first pending write is ever sent.
+	pending, stopped []*write
+	// waiting follows pending, and is not signed yet.
 	waiting []*task
+	// retryingCalls have an open task of the key, and repeat a failed confirmation.
+	retryingCalls []CallID
 	// version is a lower bound of the key's version. isVersionRecent says that it is probably the current one.
 	version         uint64
 	isVersionRecent bool
-	// isSending covers a send and the inspection of its refusals.
-	isSending bool
+	// isBusy says that a request sends or inspects the first pending write.
+	isBusy, isUnsettled bool
 	retryState
 }
 
 // retryState is what the failures of a key's first pending write have left.
 type retryState struct {
-	// refusedBy has the latest replicas that refused one of the writes.
+	// refusedBy has the latest replicas that refused the write.
 	refusedBy []string
 	// permanentRefusalCount omits the refusals that may end by themselves.
 	permanentRefusalCount int
-	// maxRequestBytes, unless it is 0, bounds a request that carries one of the writes together with any other write.
-	maxRequestBytes     int64
-	retryAt, retryDelay time.Duration
+	// maxRequestBytes, unless it is 0, bounds a request that carries the write together with any other.
+	maxRequestBytes int64
+	backoff
 }
 
-func (o *Outbox) getQueue(key string) *keyQueue {
+type backoff struct{ retryAt, retryDelay time.Duration }
+
+// postponeRetry lets the first retry start at once, and doubles the delay of each later one.
+func (o *Outbox) postponeRetry(b *backoff) {
+	b.retryAt, b.retryDelay = o.now+b.retryDelay, min(max(2*b.retryDelay, o.config.MinResendDelay), o.config.MaxResendDelay)
+}
+
+// changeQueue returns the queue of key, which is settled before the event ends.
+func (o *Outbox) changeQueue(key string) *keyQueue {
 	queue := o.queues[key]
 	if queue == nil {
 		queue = &keyQueue{key: key}
 		o.queues[key] = queue
 	}
+	if !queue.isUnsettled {
+		queue.isUnsettled, o.unsettled = true, append(o.unsettled, queue)
+	}
 	return queue
 }
 
-// inferKnownVersion returns the KnownVersion of a write with that version which is appended to the queue.
-func (q *keyQueue) inferKnownVersion(version uint64) uint64 {
-	if last := q.getLastPending(); last != nil && last.Write.Version+1 == version {
-		return last.KnownVersion
+func (q *keyQueue) insertWrite(added *write) {
+	if added.IsStopped {
+		q.stopped = insertBySequence(q.stopped, added)
+	} else if added.State == Pending {
+		q.pending = insertBySequence(q.pending, added)
 	}
-	return version - 1
 }
 
-func (o *Outbox) listQueues() []*keyQueue {
-	return slices.SortedFunc(maps.Values(o.queues), func(a, b *keyQueue) int { return cmp.Compare(a.key, b.key) })
+func (q *keyQueue) removeWrite(removed *write) {
+	if q.getFirstPending() == removed {
+		q.retryState = retryState{}
+	}
+	q.pending, q.stopped = removeElement(q.pending, removed), removeElement(q.stopped, removed)
 }
 
-// FindLastPending returns the pending write of key that the client's next write of it would follow.
-func (o *Outbox) FindLastPending(key string) (Status, bool) {
-	if queue := o.queues[key]; queue != nil && len(queue.pending) > 0 {
-		return queue.getLastPending().Status, true
+func (q *keyQueue) listUnresolved() []*write { return slices.Concat(q.stopped, q.pending) }
+
+func (q *keyQueue) getFirstPending() *write {
+	if len(q.pending) == 0 {
+		return nil
 	}
-	return Status{}, false
+	return q.pending[0]
 }
 
 func (q *keyQueue) getLastPending() *write {
@@ -66,14 +90,6 @@ func (q *keyQueue) getLastPending() *write {
 		return nil
 	}
 	return q.pending[len(q.pending)-1]
-}
-
-// findUnsent returns the first pending write if call waits for it and its signature was never sent, and otherwise nil.
-func (q *keyQueue) findUnsent(call *Call) *write {
-	if len(q.pending) == 0 || !q.pending[0].IsQueued || q.pending[0].task == nil || q.pending[0].task.call != call {
-		return nil
-	}
-	return q.pending[0]
 }
 
 // getBaseVersion returns the key's version once all its pending writes have applied.
@@ -84,38 +100,122 @@ func (q *keyQueue) getBaseVersion() uint64 {
 	return q.version
 }
 
+// inferKnownVersion returns the KnownVersion that the version of next and the pending writes before it imply.
+func (q *keyQueue) inferKnownVersion(next *write) uint64 {
+	if index, _ := slices.BinarySearchFunc(q.pending, next, compareSequences); index > 0 && q.pending[index-1].Write.Version+1 == next.Write.Version {
+		return q.pending[index-1].KnownVersion
+	}
+	return next.Write.Version - 1
+}
+
 // needsResend reports whether no call is sending the first pending write or waiting for it.
 func (q *keyQueue) needsResend() bool {
-	return len(q.pending) > 0 && q.pending[0].task == nil && !q.isSending
+	return len(q.pending) > 0 && q.pending[0].task == nil && !q.isBusy
 }
 
-func (q *keyQueue) removePending(resolved *write) {
-	if len(q.pending) > 0 && q.pending[0] == resolved {
-		q.retryState = retryState{}
+// needsSearch reports whether only the holders of its CopyVersions keep a stopped write from its outcome.
+func (q *keyQueue) needsSearch() bool {
+	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return stopped.IsQueued })
+}
+
+// stopWrite ends the sending of a pending write for good.
+func (o *Outbox) stopWrite(stopped *write, problem error) {
+	queue := o.changeQueue(stopped.Write.Key)
+	queue.removeWrite(stopped)
+	stopped.IsStopped, stopped.Problem, stopped.isRefused = true, problem, false
+	queue.insertWrite(stopped)
+	o.markDirty(stopped)
+}
+
+// reopenWrite has settleQueue sign a pending write again, above knownVersion. No server must be able to apply its present signature.
+func (o *Outbox) reopenWrite(reopened *write, knownVersion uint64, binding protocol.Binding) {
+	if queue := o.changeQueue(reopened.Write.Key); queue.getFirstPending() == reopened {
+		queue.retryState = retryState{}
 	}
-	q.pending = slices.DeleteFunc(q.pending, func(pending *write) bool { return pending == resolved })
+	reopened.KnownVersion, reopened.Write.Version, reopened.Write.Binding, reopened.IsQueued, reopened.isRefused = knownVersion, 0, binding, true, false
 }
 
-// postponeRetry lets the first retry start at once, and doubles the delay of each later one.
-func (o *Outbox) postponeRetry(queue *keyQueue, now time.Duration) {
-	queue.retryAt = now + queue.retryDelay
-	queue.retryDelay = min(max(2*queue.retryDelay, o.config.MinResendDelay), o.config.MaxResendDelay)
+func (o *Outbox) settleQueues() {
+	for len(o.unsettled) > 0 {
+		queue := o.unsettled[0]
+		o.settleQueue(queue)
+		queue.isUnsettled, o.unsettled = false, o.unsettled[1:]
+		o.evictFinished()
+	}
 }
 
-// recordChanges wakes whoever can now advance queues, and deletes the idle ones.
-func (o *Outbox) recordChanges(queues ...*keyQueue) {
-	for _, queue := range queues {
-		if last := queue.getLastPending(); last != nil && last.task != nil {
-			o.effects.Woken = append(o.effects.Woken, last.task.call)
-		} else if len(queue.waiting) > 0 {
-			o.effects.Woken = append(o.effects.Woken, queue.waiting[0].call)
+// settleQueue derives the versions and states of a key's writes from their facts, and wakes whoever can advance them.
+func (o *Outbox) settleQueue(queue *keyQueue) {
+	o.assignVersions(queue)
+	for _, stopped := range slices.Clone(queue.stopped) {
+		o.settleStopped(queue, stopped)
+	}
+	for _, pending := range queue.pending {
+		if pending.task != nil {
+			o.wakeCall(pending.task.call.id)
 		}
-		o.effects.NeedsResend = o.effects.NeedsResend || queue.needsResend()
-		if len(queue.pending) > 0 {
-			continue
+	}
+	if len(queue.waiting) > 0 && queue.acceptsWrite() {
+		o.wakeCall(queue.waiting[0].call.id)
+	}
+	if queue.needsResend() || queue.needsSearch() {
+		o.wakeCall(Background)
+	}
+	if len(queue.pending)+len(queue.stopped)+len(queue.waiting) == 0 && !queue.isBusy {
+		delete(o.queues, queue.key)
+	}
+}
+
+// assignVersions gives each queued write the version after its known one and the previous pending write's.
+// A higher one would let a server keep the write and apply it later. A conditional write whose version would change is stopped instead.
+func (o *Outbox) assignVersions(queue *keyQueue) {
+	for index, previousVersion := 0, uint64(0); index < len(queue.pending); {
+		next := queue.pending[index]
+		if version := max(previousVersion, next.KnownVersion) + 1; next.IsQueued && version != next.Write.Version {
+			if !next.IsUnconditional && next.Write.Version != 0 {
+				o.stopWrite(next, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, next.Write.Version-1))
+				continue
+			}
+			next.Write.Version, next.Write.Signature, next.IsConfirmed, next.PreviousReceipt = version, protocol.Signature{}, false, Receipt{}
+			o.signIfPossible(next)
+			o.setState(next, Pending, nil)
 		}
-		if queue.retryState = (retryState{}); len(queue.waiting) == 0 && !queue.isSending && o.queues[queue.key] == queue {
-			delete(o.queues, queue.key)
-		}
+		index, previousVersion = index+1, max(previousVersion, next.Write.Version)
+	}
+}
+
+// settleStopped gives a stopped write its outcome once no signature of it can apply, and none may have applied unnoticed.
+func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
+	wasListed, hasCaller := stopped.State == Withdrawn, stopped.task != nil
+	switch isDecided := stopped.IsQueued && stopped.CopyVersions.isEmpty(); {
+	case isDecided && stopped.HasMissingHolder:
+		o.setState(stopped, Superseded, stopped.Problem)
+		o.detachWrite(stopped, stopped.Problem)
+	case isDecided:
+		o.setState(stopped, Failed, stopped.Problem)
+	case !wasListed && (!stopped.IsQueued || errors.Is(stopped.Problem, ErrWithdrawn)):
+		stopped.IsDetached = true
+		o.setState(stopped, Withdrawn, stopped.Problem)
+		o.abortSend(stopped)
+	default:
+		return
+	}
+	if o.completeWrite(stopped, stopped.Problem); stopped.State != Withdrawn {
+		stopped.IsStopped = false
+		queue.removeWrite(stopped)
+	}
+	if stopped.State == Failed && hasCaller {
+		o.removeWrite(stopped, true) // Its caller has the problem, so it is not listed.
+	} else if !wasListed {
+		o.finished = append(o.finished, stopped)
+	}
+}
+
+// canSign reports whether the outbox has the signing key of pending. Several signing keys may share one store.
+func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pending.Write.Signer }
+
+func (o *Outbox) signIfPossible(pending *write) {
+	if !pending.isSigned() && o.canSign(pending) {
+		o.config.Sign(&pending.Write)
 	}
 }

@@ -6,23 +6,19 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func newSuccessorLog(generation uint64, hasNonce bool) *protocol.Log {
-	descriptor := testLog.LogDescriptor
-	if descriptor.Generation = generation; hasNonce {
-		descriptor.WriteNonce = generation
-	}
-	return protocol.NewLog(descriptor, nil)
+func (h *harness) replaceLog(event outbox.LogReplaced) {
+	h.config.Log = event.Log
+	h.handle(event)
+	h.commit()
 }
 
 // migrateKey starts a successor with a write nonce and the first keptCount versions of "key".
 func (h *harness) migrateKey(keptCount int) {
-	h.log["key"], h.config.Log = h.log["key"][:keptCount], newSuccessorLog(h.config.Log.Generation+1, true)
-	h.StartSuccessorLog(h.config.Log)
-	h.commit()
+	h.log["key"] = h.log["key"][:keptCount]
+	h.replaceLog(outbox.LogReplaced{Log: newLog(h.config.Log.Binding.Nonce+1, true)})
 }
 
 func TestOutboxMatchesItsModelWithWriteNonces(t *testing.T) { checkModelSeeds(t, true) }
@@ -62,7 +58,7 @@ func TestLostWriteDoesNotReplaceAWriteOfASuccessor(t *testing.T) {
 func TestLostDeletionFollowsAWriteThatAnotherClientRestored(t *testing.T) {
 	writer, revoker := newHarness(t), newHarness(t)
 	revoker.log, revoker.contents = writer.log, writer.contents
-	revoker.restart() // It needs other operation IDs.
+	revoker.idCount = 1000 // It needs other operation IDs.
 	writer.put("key", "stolen")
 	revoker.put("key", "deleted")
 	writer.migrateKey(0)
@@ -78,8 +74,8 @@ func TestReplayedLaterWriteGivesALostWriteNoReceipt(t *testing.T) {
 		t.Run(fmt.Sprint("hasNonce=", hasNonce), func(t *testing.T) {
 			h := newHarness(t)
 			h.runCall(h.newPut("key", "a"), h.newPut("key", "b"))
-			h.log["key"], h.config.Log = nil, newSuccessorLog(1, hasNonce)
-			h.StartSuccessorLog(h.config.Log)
+			h.log["key"] = nil
+			h.replaceLog(outbox.LogReplaced{Log: newLog(1, hasNonce)})
 			h.writeAsOtherClient("key", "deleted")
 			h.replayReceived()
 			h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
@@ -115,14 +111,10 @@ func TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt(t *testing.T
 	h.put("key", "confirmed")
 	h.put("key", "canceled")
 	h.migrateKey(2)
-	status, _ := h.Withdraw(h.log["key"][1].OperationID)
+	status := h.withdraw(h.log["key"][1].OperationID)
 	h.expectEqual("state of the canceled write", status.State, "withdrawn")
 	h.commit()
 	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
 	h.resendFor(time.Minute)
-	var err error
-	if states := fmt.Sprint(h.listStates()); states != "[receipted receipted]" {
-		err = fmt.Errorf("the states are %s; expected both to be receipted", states)
-	}
-	testutil.ExpectFailure(t, err)
+	h.expectEqual("states", h.listStates(), "[receipted receipted]")
 }

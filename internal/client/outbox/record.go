@@ -43,6 +43,18 @@ func (r *Receipt) Code(c *wire.Codec) {
 	r.LeafHash.Code(c)
 }
 
+// VersionRange is the versions from First to Last, or none if it is zero.
+type VersionRange struct{ First, Last uint64 }
+
+func (r *VersionRange) isEmpty() bool { return r.First == 0 }
+
+// removeUpTo removes version and all lower ones.
+func (r *VersionRange) removeUpTo(version uint64) {
+	if r.First = max(r.First, version+1); r.First > r.Last {
+		*r = VersionRange{}
+	}
+}
+
 // Record is the stored form of a signed write, without its value.
 type Record struct {
 	// Sequence numbers the client's writes in the order in which they were first signed.
@@ -50,7 +62,7 @@ type Record struct {
 	Write      protocol.Write
 	ValueBytes uint64
 	State      State
-	// IsQueued says that the present signature was never sent.
+	// IsQueued says that no server can apply the present signature: this store never sent it, or it is proven invalid.
 	IsQueued bool
 	// IsUnconditional allows signing the write again with another version.
 	IsUnconditional bool
@@ -62,14 +74,20 @@ type Record struct {
 	IsDetached bool
 	// IsArchived says that the write has left the outbox, and is kept without its value for FindWrite.
 	IsArchived bool
-	// KnownVersion is the key's highest version that the client knew during the call.
-	// Every version between it and that of Write must be the client's own.
+	// KnownVersion is the highest version that the write may replace: one that the client knew during the call, or that
+	// an earlier write of the client holds. Every version between it and that of Write must be the client's own.
 	KnownVersion uint64
 	Receipt      Receipt
 	// PreviousReceipt is the receipt of Write in an earlier log. It is zero once the write has another receipt or signature.
 	PreviousReceipt Receipt `sample:"-"`
-	// MayBeRetried says that an unconditional write was restored from a store that lacks the end of its call.
+	// MayBeRetried says that an unconditional write was loaded from a store that lacks the end of its call.
 	MayBeRetried bool
+	// IsStopped says that the write has no outcome yet, and is never sent or signed again.
+	IsStopped bool `sample:"-"`
+	// CopyVersions are those with which the original of a copied store may have sent the write, and whose holders are not known yet.
+	CopyVersions VersionRange `sample:"-"`
+	// HasMissingHolder says that no node retains the entry of a version that the write may hold.
+	HasMissingHolder bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -87,8 +105,11 @@ func (r *Record) Code(c *wire.Codec) {
 // codeState packs the flags above the state's number, so a record of an earlier release has none of the later ones.
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
-	hasKnownVersion, hasPreviousReceipt := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}
-	flags := [...]*bool{&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt}
+	hasKnownVersion, hasPreviousReceipt, hasCopyVersions := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}, !r.CopyVersions.isEmpty()
+	flags := [...]*bool{
+		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder,
+	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
 		if *flag {
@@ -112,6 +133,12 @@ func (r *Record) codeState(c *wire.Codec) {
 	if hasPreviousReceipt {
 		if r.PreviousReceipt.Code(c); r.PreviousReceipt == (Receipt{}) {
 			c.Failf("write has the flag of a previous receipt, but that receipt is zero")
+		}
+	}
+	if hasCopyVersions {
+		c.Uint(&r.CopyVersions.First)
+		if c.Uint(&r.CopyVersions.Last); r.CopyVersions.isEmpty() || r.CopyVersions.First > r.CopyVersions.Last {
+			c.Failf("write has the invalid version range %d to %d", r.CopyVersions.First, r.CopyVersions.Last)
 		}
 	}
 }
@@ -141,22 +168,22 @@ type write struct {
 	value []byte
 	// task is not nil while a call waits for the write.
 	task *task
-	// isRetrying says that the signature can never apply, and that task is in the waiting list for a new one.
-	isRetrying bool
-	// isRestored says that the record is from the store, which may be a backup from before the write was sent.
-	isRestored bool
-	// lowestRestoredVersion is the result of getLowestVersionAfterBackup for that record.
-	lowestRestoredVersion uint64
-	// hasUnsearchedVersions says that a retry of the write may hold a version whose holder was not fetched.
-	hasUnsearchedVersions bool
-	// isRefused says that Problem is a refusal that no read has examined yet.
-	isInFlight, isRefused bool
-	isDirty, isRemoved    bool
-	// isDiscarded says that the write was neither stored, nor sent, nor visible.
-	isDiscarded bool
+	// isRefused says that Problem is a refusal that no inspection has examined yet.
+	isRefused bool
+	// sender is the call whose running request has the write, or nil.
+	sender             *call
+	isDirty, isRemoved bool
 }
 
 func (w *write) isSigned() bool { return w.Write.Signature != protocol.Signature{} }
+
+// isActive reports whether the write is in the pending list of its queue.
+func (w *write) isActive() bool { return w.State == Pending && !w.IsStopped }
+
+// canRetry reports whether the write may replace any record, because its caller still waits and has set no condition.
+func (w *write) canRetry() bool {
+	return w.task != nil && !w.task.IsConditional && !w.HasMissingHolder
+}
 
 // getVisibleStatus returns what the application may see: nil before the write is stored, and no finished state before that is stored.
 func (w *write) getVisibleStatus() *Status {

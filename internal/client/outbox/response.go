@@ -1,10 +1,10 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -12,228 +12,235 @@ import (
 
 var errUnconfirmedConflict = errors.New("a response that is not confirmed shows another write with this version")
 
-// SendResult is the verified response to a send.
-type SendResult struct {
-	Replica string
-	Results []protocol.WriteResult
-	// IsConfirmed says that the response's checkpoint is confirmed.
-	IsConfirmed bool
-	// PolicyErr, if not nil, is why the callers must not rely on the response. Their outcome is then unknown.
-	PolicyErr error
+func (e SendAnswered) apply(o *Outbox) {
+	send := o.calls[e.Call].request
+	if send.answer = e; send.logID == o.config.Log.ID {
+		o.recordAnswer(e.Holders, e.IsConfirmed)
+	}
 }
 
-// FinishSend ends a send once the wait for its confirmation is over. The driver has passed each holder to
-// RecordHolder when the response arrived. Neither a refusal nor an unconfirmed holder proves anything, so a read must show what became of that write.
-func (o *Outbox) FinishSend(step *Step, response SendResult) {
-	for index, result := range response.Results {
-		sent := &step.Writes[index]
-		if result.Holder != nil && response.IsConfirmed && step.logCount == o.logCount {
-			o.resolveConflicts(o.getQueue(sent.Write.Key), result.Holder.Entry.Write, false)
-		}
-		switch sent.source.isInFlight = false; {
-		case step.logCount != o.logCount && sent.isUnresolved():
-		case result.Refusal != nil && sent.isUnresolved():
-			sent.source.isRefused, sent.source.Problem = true, &result.Refusal.Error
-		case sent.isUnresolved():
-			sent.source.isRefused, sent.source.Problem = true, errUnconfirmedConflict
-		case sent.source.Receipt == Receipt{}:
-		case response.PolicyErr != nil && sent.source.State != Saved:
-			o.detachWrite(sent.source, response.PolicyErr)
-		default:
-			if response.IsConfirmed && !sent.source.IsConfirmed {
-				sent.source.IsConfirmed = true
-				o.markDirty(sent.source)
+func (o *Outbox) recordAnswer(holders []Holder, isConfirmed bool) {
+	for index := range holders {
+		o.recordHistory(o.changeQueue(holders[index].Write.Key), history{holders: holders[index : index+1], isConfirmed: isConfirmed})
+	}
+}
+
+// isUnanswered reports whether the write of a send with that index still waits for the outcome of the signature that was sent.
+func (r *request) isUnanswered(index int) bool {
+	return r.sent[index].isActive() && r.sent[index].Write == r.Writes[index].Write
+}
+
+// Neither a refusal nor an unconfirmed holder proves anything, so an inspection must show what became of that write.
+func (e SendFinished) apply(o *Outbox) {
+	c := o.calls[e.Call]
+	isCurrent := c.request.logID == o.config.Log.ID
+	if isCurrent && e.IsConfirmed && !c.request.answer.IsConfirmed {
+		o.recordAnswer(c.request.answer.Holders, true)
+	}
+	send := o.finishRequest(c)
+	for index, sent := range send.sent {
+		switch {
+		case isCurrent && send.isUnanswered(index):
+			sent.isRefused, sent.Problem = true, cmp.Or(send.answer.Refusals[index], errUnconfirmedConflict)
+			queue := o.queues[sent.Write.Key]
+			if queue.refusedBy = append(queue.refusedBy, send.answer.Replica); len(queue.refusedBy) > o.config.MaxRefusals {
+				queue.refusedBy = queue.refusedBy[1:]
 			}
-			o.completeWrite(sent.source, nil)
+			if clienterror.IsPermanentRefusal(sent.Problem) {
+				queue.permanentRefusalCount++
+			}
+		case sent.Receipt == Receipt{}:
+		case e.PolicyErr != nil && sent.State != Saved && (isCurrent || !sent.IsConfirmed):
+			o.detachWrite(sent, e.PolicyErr)
+		default:
+			o.completeWrite(sent, nil)
 		}
 	}
-	for _, queue := range step.queues {
-		if queue.isSending = false; len(queue.pending) == 0 || !queue.pending[0].isRefused {
+}
+
+func (e RequestFailed) apply(o *Outbox) {
+	c := o.calls[e.Call]
+	failed := o.finishRequest(c)
+	goesOn := e.IsRetryable || failed.isAborted
+	switch failed.Kind {
+	case Send:
+		goesOn = o.failSend(failed, e.Err) || goesOn
+	case Read:
+		isSkipped := failed.IsOptional && errors.Is(e.Err, clienterror.ErrUnconfirmed) // Its writes keep their versions.
+		for _, t := range failed.readers {
+			t.hasRead = isSkipped
+		}
+		goesOn = goesOn || isSkipped
+	case Inspect:
+		for _, queue := range failed.busyQueues {
+			if first := queue.getFirstPending(); first != nil {
+				first.isRefused = false // Another replica may accept the write while no read is confirmed.
+				o.postponeRetry(&queue.backoff)
+			}
+		}
+		if len(failed.busyQueues) == 0 {
+			o.postponeRetry(&o.searchBackoff)
+		}
+	case FetchValue:
+		c.cancellation.copied = nil
+	}
+	if !goesOn {
+		o.detachCall(c, e.Err)
+	}
+}
+
+// failSend reports whether the call goes on. One write may be the reason for err, so the writes of the request are next sent in halves.
+func (o *Outbox) failSend(send *request, err error) bool {
+	isTooLarge, lacksSpace, cost := protocol.HasCode(err, protocol.CodeTooLarge), protocol.HasCode(err, protocol.CodeNoSpace), int64(0)
+	for _, sent := range send.sent {
+		cost += sent.getCost()
+	}
+	for index, sent := range send.sent {
+		if !send.isUnanswered(index) {
 			continue
 		}
-		if queue.refusedBy = append(queue.refusedBy, response.Replica); len(queue.refusedBy) > o.config.MaxRefusals {
-			queue.refusedBy = queue.refusedBy[1:]
-		}
-		if clienterror.IsPermanentRefusal(queue.pending[0].Problem) {
-			queue.permanentRefusalCount++
-		}
-	}
-	o.recordChanges(step.queues...)
-}
-
-func (w *OutgoingWrite) isUnresolved() bool {
-	return w.source.State == Pending && !w.source.isRetrying && w.source.Write == w.Write
-}
-
-// FailSend ends a send without a verified response. It returns nil if the call
-// goes on, and otherwise the cause with which its driver detaches it.
-// One write may be the reason for err, so the writes of the request are next sent in halves.
-func (o *Outbox) FailSend(step *Step, err error, now time.Duration) error {
-	isTooLarge, lacksSpace, cost := protocol.HasCode(err, protocol.CodeTooLarge), protocol.HasCode(err, protocol.CodeNoSpace), int64(0)
-	for index := range step.Writes {
-		sent := &step.Writes[index]
-		sent.source.isInFlight = false
-		if cost += sent.getCost(); sent.isUnresolved() {
-			sent.source.isRefused, sent.source.Problem = lacksSpace || (isTooLarge && len(step.Writes) == 1), err
-		}
-	}
-	for _, queue := range step.queues {
-		if queue.isSending = false; len(step.Writes) > 1 && (clienterror.IsPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
+		queue := o.queues[sent.Write.Key]
+		sent.isRefused, sent.Problem = lacksSpace || (isTooLarge && len(send.sent) == 1), err
+		if len(send.sent) > 1 && (clienterror.IsPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
 			queue.maxRequestBytes = cost / 2
 		}
 		if lacksSpace {
 			queue.permanentRefusalCount = o.config.MaxRefusals // The driver has already asked the other replicas.
 		} else if !isTooLarge {
-			o.postponeRetry(queue, now)
+			o.postponeRetry(&queue.backoff)
 		}
 	}
-	if o.recordChanges(step.queues...); isTooLarge || lacksSpace {
-		return nil
-	}
-	return err
+	return isTooLarge || lacksSpace
 }
 
-// DiscardSend ends a send that did not start because of err.
-func (o *Outbox) DiscardSend(step *Step, err error, now time.Duration) {
-	for _, unsent := range step.Writes {
-		if unsent.source.isInFlight = false; unsent.isUnresolved() {
-			unsent.source.Problem = err
-		}
-	}
-	for _, queue := range step.queues {
-		queue.isSending = false
-		o.postponeRetry(queue, now)
-	}
-	o.recordChanges(step.queues...)
-}
-
-// FinishRead ends a read. records has the verified record of each of step.Keys, or nil for a key
-// that was never written; records itself is nil if the read failed. If IsInspecting returns true, the driver has already passed to
-// RecordHolder the holders of ListUnresolvedVersions that are not pruned, and then each record, with the read's tick as its receipt.
-func (o *Outbox) FinishRead(step *Step, records map[string]*protocol.Write, now time.Duration) {
-	isUsable := records != nil && step.logCount == o.logCount
-	for index, queue := range step.queues {
-		registrationKey, _ := protocol.GetRegistrationKey(queue.key)
-		registration, wasRead := records[registrationKey]
-		if isUsable {
-			o.ObserveVersion(queue.key, records[queue.key].GetVersion(), now)
-		}
-		if !step.IsInspecting() {
-			if step.waiting[index].hasRead = isUsable; isUsable && wasRead {
-				o.checkRegistration(step.waiting[index], registrationKey, registration, now)
-			}
-		} else if queue.isSending = false; isUsable {
-			o.registrations.remove(registrationKey)
-			o.inspectRefusal(queue, records[queue.key], registration.GetVersion(), now)
-		} else if len(queue.pending) > 0 {
-			queue.pending[0].isRefused = false // Another replica may accept the write while no read is confirmed.
-			o.postponeRetry(queue, now)
-		}
-	}
-	o.recordChanges(step.queues...)
-}
-
-// SkipRead ends an optional read without a result, so its writes keep their versions.
-func (o *Outbox) SkipRead(step *Step) {
-	for _, waiting := range step.waiting {
-		waiting.hasRead = true
-	}
-}
-
-// IsInspecting reports whether a read looks for the outcome of refused writes.
-func (s *Step) IsInspecting() bool { return len(s.Keys) > 0 && len(s.waiting) == 0 }
-
-// checkRegistration fails waiting, unless registration names the signing key.
-func (o *Outbox) checkRegistration(waiting *task, registrationKey string, registration *protocol.Write, now time.Duration) {
-	if signer := o.config.SigningKey.Public(); registration != nil && registration.ValueHash == protocol.HashBytes(signer[:]) {
-		o.registrations.add(registrationKey, registration.Version, now)
-	} else if slices.Contains(waiting.queue.waiting, waiting) && !o.isOwner() {
-		o.failWaiting(waiting, fmt.Errorf("%w: signing key %s is not registered as publisher %q",
-			clienterror.ErrUnauthorized, signer, registrationKey[len(protocol.RegistrationPrefix):]))
-	}
-}
-
-// inspectRefusal decides about the first pending write of queue, if it is refused and no holder has resolved it.
-func (o *Outbox) inspectRefusal(queue *keyQueue, record *protocol.Write, registrationVersion uint64, now time.Duration) {
-	if len(queue.pending) == 0 || !queue.pending[0].isRefused {
+func (e ReadFinished) apply(o *Outbox) {
+	c := o.calls[e.Call]
+	read := o.finishRequest(c)
+	if read.logID != o.config.Log.ID {
 		return
 	}
-	refused := queue.pending[0]
-	refused.isRefused = false
-	signed, refusal, keyVersion := refused.Write, refused.Problem, record.GetVersion()
-	isExhausted := queue.permanentRefusalCount >= o.config.MaxRefusals || !refused.isSigned()
-	if isExhausted || len(queue.refusedBy) >= o.config.MaxRefusals {
-		o.postponeRetry(queue, now)
+	holders, records := map[string][]Holder{}, map[string]*protocol.Write{}
+	for index := range e.Holders {
+		holder := &e.Holders[index]
+		holders[holder.Write.Key], records[holder.Write.Key] = append(holders[holder.Write.Key], *holder), &holder.Write
 	}
-	switch isTooLarge := protocol.HasCode(refusal, protocol.CodeTooLarge); {
-	case isRevoked(&signed, keyVersion, registrationVersion):
-		o.retryOrFail(queue, refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
-		o.renumberQueued(queue, 0, signed.Version)
-	case keyVersion+1 == signed.Version && o.isForEarlierLog(refused):
-		o.rebindFirstPending(queue, record)
-	case keyVersion < signed.Version && o.isForEarlierLog(refused) && refused.task != nil && refused.IsUnconditional:
-		o.retryOrFail(queue, refused, refusal) // The migration has lost the known version, and the caller cannot wait for its return.
-	case keyVersion > signed.Version && o.isForEarlierLog(refused):
-		o.supersedePending(queue, keyVersion, refusal) // No replica accepts it, and the inspection has asked every node for the entry.
-	case keyVersion < signed.Version && o.blocksOtherSigner(queue):
-		o.failWrite(queue, refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
+	for _, t := range read.readers {
+		o.changeQueue(t.Key)
+		o.recordVersion(t.Key, records[t.Key].GetVersion())
+		registrationKey, _ := protocol.GetRegistrationKey(t.Key)
+		isDenied := !o.config.IsOwner && slices.Contains(read.Keys, registrationKey) && !o.recordRegistration(registrationKey, records[registrationKey])
+		if t.hasRead = true; isDenied && t.write == nil && !t.isDone {
+			o.failTask(t, fmt.Errorf("%w: signing key %s is not registered as publisher %q",
+				clienterror.ErrUnauthorized, o.config.Signer, registrationKey[len(protocol.RegistrationPrefix):]))
+		}
+	}
+	for _, search := range read.Searches {
+		queue := o.changeQueue(search.Key)
+		registrationKey, _ := protocol.GetRegistrationKey(search.Key)
+		found := inspection{
+			history: history{holders: holders[search.Key], searchedVersions: search.Versions, isConfirmed: true},
+			record:  records[search.Key], registrationVersion: records[registrationKey].GetVersion(),
+			isRegistered: o.recordRegistration(registrationKey, records[registrationKey]),
+		}
+		o.recordSavedInPreviousLog(queue, e.SavedReceipts)
+		o.recordInspection(queue, &found, slices.Contains(read.busyQueues, queue))
+	}
+	if read.Kind == Inspect && len(read.busyQueues) == 0 {
+		if o.searchBackoff = (backoff{}); c.cancellation != nil {
+			o.continueCancellation(c, records[read.Searches[0].Key])
+		}
+	}
+}
+
+// inspection is what a confirmed read of a key's registration, and then of the key, has shown.
+type inspection struct {
+	history
+	// record is nil for a key that was never written.
+	record              *protocol.Write
+	registrationVersion uint64
+	// isRegistered says that the registration names the signer.
+	isRegistered bool
+}
+
+// isRevoked reports whether the registration of own has changed before its version was taken.
+func (i *inspection) isRevoked(own *write) bool {
+	return i.record.GetVersion() < own.Write.Version && own.Write.RegistrationVersion > 0 && i.registrationVersion > own.Write.RegistrationVersion
+}
+
+func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRefusal bool) {
+	first := queue.getFirstPending()
+	if examinesRefusal = examinesRefusal && first != nil && first.isRefused; examinesRefusal {
+		if !first.isSigned() {
+			queue.permanentRefusalCount = o.config.MaxRefusals
+		} else if o.isForEarlierLog(first) { // No replica accepts it, so it is not sent.
+			queue.permanentRefusalCount++
+		}
+		// Until then, a replica that the search has missed may answer a send with the entry.
+		found.isExhaustive = queue.permanentRefusalCount >= o.config.MaxRefusals || o.isForEarlierLog(first) || protocol.HasCode(first.Problem, protocol.CodeTooLarge)
+	}
+	o.recordHistory(queue, found.history)
+	o.recordVersion(queue.key, found.record.GetVersion())
+	if examinesRefusal && first.isRefused {
+		o.examineRefusal(queue, first, found)
+	}
+	o.assignVersions(queue) // It may stop further writes, which this inspection can decide.
+	for _, stopped := range queue.stopped {
+		o.searchCopyVersions(stopped, &found.history)
+		if stopped.CopyVersions.First > found.record.GetVersion() {
+			stopped.CopyVersions = VersionRange{}
+		}
+		stopped.IsQueued = stopped.IsQueued || found.isRevoked(stopped)
+	}
+}
+
+// examineRefusal decides about the first pending write of queue, which was refused and which no holder has resolved.
+func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspection) {
+	signed, refusal, keyVersion := refused.Write, refused.Problem, found.record.GetVersion()
+	isExhausted := queue.permanentRefusalCount >= o.config.MaxRefusals
+	if refused.isRefused = false; isExhausted || len(queue.refusedBy) >= o.config.MaxRefusals {
+		o.postponeRetry(&queue.backoff)
+	}
+	switch {
+	case keyVersion >= signed.Version: // Another replica may hold the entry that tells its outcome.
+	case found.isRevoked(refused) && found.isRegistered && refused.task != nil:
+		refused.Write.RegistrationVersion, refused.Write.Signature, refused.IsQueued, queue.retryState = found.registrationVersion, protocol.Signature{}, true, retryState{}
+	case found.isRevoked(refused):
+		refused.IsQueued = true
+		o.stopWrite(refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
+	case o.isForEarlierLog(refused) && keyVersion+1 == signed.Version:
+		o.rebindWrite(queue, refused, found.record)
+	case o.isForEarlierLog(refused) && refused.canRetry(): // The migration has lost the known version, and the caller cannot wait for its return.
+		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)
+	case !refused.isSigned() && slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) }):
+		o.stopWrite(refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
-		o.renumberQueued(queue, 0, signed.Version)
-	case o.blocksDeletion(queue, keyVersion):
-		o.stopSending(queue, refused, fmt.Errorf("%w: key %q version %d blocks a deletion, and a server has no space for it", ErrWithdrawn, signed.Key, signed.Version))
-		o.renumberQueued(queue, 0, signed.Version)
-	case !isExhausted && !isTooLarge: // Another replica may accept the write, or hold the entry that tells its outcome.
-	case keyVersion > signed.Version:
-		o.supersedePending(queue, keyVersion, refusal)
-	case isTooLarge:
-		o.stopSending(queue, refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
+	case !signed.Tombstone && protocol.HasCode(refusal, protocol.CodeNoSpace) && o.releaseDeletion(queue, keyVersion):
+		o.stopWrite(refused, fmt.Errorf("%w: key %q version %d blocks a deletion, and a server has no space for it", ErrWithdrawn, signed.Key, signed.Version))
+	case protocol.HasCode(refusal, protocol.CodeTooLarge):
+		o.stopWrite(refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
-		o.renumberQueued(queue, 0, signed.Version)
+	case !isExhausted: // Another replica may accept the write.
 	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
 		o.closeGap(queue)
 	default:
-		o.detachRefused(queue, refusal)
-	}
-}
-
-// detachRefused ends the call of the first pending write. After CodeNoSpace it
-// also ends that of a later write, whose timeout each repeated upload would postpone.
-func (o *Outbox) detachRefused(queue *keyQueue, refusal error) {
-	if o.detachWrite(queue.pending[0], refusal); protocol.HasCode(refusal, protocol.CodeNoSpace) {
-		o.detachWrite(queue.getLastPending(), refusal)
-	}
-}
-
-// isRevoked reports whether the registration of signed has changed before its version was taken. The registration must not be read after the key.
-func isRevoked(signed *protocol.Write, keyVersion, registrationVersion uint64) bool {
-	return keyVersion < signed.Version && signed.RegistrationVersion > 0 && registrationVersion > signed.RegistrationVersion
-}
-
-// supersedePending resolves the pending writes below keyVersion, whose holders no node has.
-func (o *Outbox) supersedePending(queue *keyQueue, keyVersion uint64, refusal error) {
-	for _, pending := range slices.Clone(queue.pending) {
-		if pending.Write.Version < keyVersion && (!pending.IsQueued || pending.isRestored) {
-			queue.removePending(pending)
-			o.setState(pending, Superseded, refusal)
-			o.detachWrite(pending, refusal)
-			o.retainFinished(pending)
+		// After CodeNoSpace, each repeated upload would also postpone the timeout of a later write's call.
+		if o.detachWrite(refused, refusal); protocol.HasCode(refusal, protocol.CodeNoSpace) {
+			o.detachWrite(queue.getLastPending(), refusal)
 		}
 	}
-	isOwnVersion := slices.ContainsFunc(slices.Concat(o.writes, o.archived), func(own *write) bool {
-		return own.Write.Version == keyVersion && own.Write.Key == queue.key && own.Receipt != Receipt{}
+}
+
+// releaseDeletion reports whether a deletion applies if the first pending write is withdrawn. One that expects the pending writes
+// may then take a lower version: it still replaces only a version that its caller knew, and the key ends as if all had applied.
+func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) bool {
+	for _, later := range queue.pending {
+		if later.Write.Tombstone && !later.IsReplacement && o.canSign(later) {
+			later.IsUnconditional = true
+			o.markDirty(later)
+			return true
+		}
+	}
+	return slices.ContainsFunc(queue.waiting, func(t *task) bool {
+		return t.ValueHash.IsZero() && t.IsConditional && t.ExpectedVersion == keyVersion && t.call.cancellation == nil
 	})
-	if !isOwnVersion {
-		o.failDependents(queue, queue.pending, keyVersion)
-	}
-	o.renumberQueued(queue, 0, keyVersion+1)
-}
-
-// closeGap withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end.
-func (o *Outbox) closeGap(queue *keyQueue) {
-	for _, pending := range slices.Clone(queue.pending) {
-		if pending.KnownVersion = min(pending.KnownVersion, queue.version); !pending.IsQueued {
-			o.stopSending(queue, pending, fmt.Errorf("%w: key %q has version %d, so version %d cannot apply", ErrWithdrawn, queue.key, queue.version, pending.Write.Version))
-		}
-	}
-	o.renumberQueued(queue, 0, queue.version+1)
 }

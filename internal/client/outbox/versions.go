@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 type knownVersion struct {
 	version uint64
@@ -42,13 +46,38 @@ func (c *versionCache) remove(key string) {
 
 func (c *versionCache) removeAll() { c.newer, c.older = nil, nil }
 
-// ObserveVersion takes the version of key from a verified read, which spares its next write a read of its own.
-func (o *Outbox) ObserveVersion(key string, version uint64, now time.Duration) {
-	o.versions.add(key, version, now)
+func (e VersionRead) apply(o *Outbox) { o.recordVersion(e.Key, e.Version) }
+
+func (ClockSuspended) apply(o *Outbox) { o.suspendedAt = o.now }
+
+func (o *Outbox) recordVersion(key string, version uint64) {
+	o.versions.add(key, version, o.now)
 	if queue := o.queues[key]; queue != nil {
 		queue.version, queue.isVersionRecent = max(queue.version, version), true
 	}
 }
 
-// RecordSuspension takes the fact that the monotonic clock has stood still, so every known version may be older than it shows.
-func (o *Outbox) RecordSuspension(now time.Duration) { o.suspendedAt = now }
+// isVersionFresh reports whether a write of key may be sent without another read.
+func (o *Outbox) isVersionFresh(key string) bool {
+	_, isFresh := o.versions.findWithMaxAge(key, o.now, min(o.config.MaxSentVersionAge, o.now-o.suspendedAt+time.Nanosecond))
+	return isFresh
+}
+
+// findRegistration returns the registration version with which the signer writes key.
+func (o *Outbox) findRegistration(key string) (version uint64, found bool) {
+	if o.config.IsOwner {
+		return 0, true
+	}
+	registrationKey, _ := protocol.GetRegistrationKey(key)
+	return o.registrations.find(registrationKey, o.now)
+}
+
+// recordRegistration takes the record, or nil, of registrationKey, and reports whether it names the signer.
+func (o *Outbox) recordRegistration(registrationKey string, registration *protocol.Write) bool {
+	if registration == nil || registration.Tombstone || registration.ValueHash != o.config.SignerHash {
+		o.registrations.remove(registrationKey)
+		return false
+	}
+	o.registrations.add(registrationKey, registration.Version, o.now)
+	return true
+}

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
@@ -21,6 +22,7 @@ type writer struct {
 	// records and values are the store, by sequence number.
 	records, values map[uint64][]byte
 	mutations       []*mutation
+	lastCallID      outbox.CallID
 }
 
 // mutation is one call of Put, for the checks.
@@ -41,18 +43,21 @@ func newWriter(c *client) *writer {
 
 func (r *writer) start() {
 	w := r.client.world
-	r.core = outbox.New(outbox.Config{Limits: w.plan.outboxLimits, Log: w.identity, SigningKey: ownerKey, Seed: w.drawHash(), HasStore: true})
+	config := outbox.Config{Limits: w.plan.outboxLimits, Log: outbox.NewLog(w.identity), HasStore: true}
+	config.SetSigningKey(w.identity, ownerKey)
+	r.core = outbox.New(config)
+	var load outbox.Load
 	for _, sequence := range slices.Sorted(maps.Keys(r.records)) {
-		r.core.Restore(*decodeMessage[outbox.Record](r.records[sequence]))
+		load.Records = append(load.Records, *decodeMessage[outbox.Record](r.records[sequence]))
 	}
+	r.handle(load)
 	r.applyProgress()
 	r.resend()
 }
 
-// commit applies the effects of the core to the store.
-func (r *writer) commit() {
-	r.core.FinishCommit(r.core.CountChanges())
-	effects := r.core.TakeEffects()
+// handle passes event to the core, and commits its changes.
+func (r *writer) handle(event outbox.Event) outbox.Effects {
+	effects := r.core.Handle(r.client.world.getNow(), event)
 	for _, value := range effects.Values {
 		r.values[value.Sequence] = value.Bytes
 	}
@@ -63,24 +68,29 @@ func (r *writer) commit() {
 		delete(r.records, record.Sequence)
 		delete(r.values, record.Sequence)
 	}
-	for index := range effects.Events {
-		r.checkEvent(&effects.Events[index])
+	for index := range effects.Reports {
+		r.checkEvent(&effects.Reports[index])
 	}
+	if len(effects.Stored)+len(effects.Removed) > 0 {
+		r.handle(outbox.Committed{ChangeCount: r.core.CountChanges()})
+	}
+	return effects
 }
 
 func (r *writer) applyProgress() {
 	w := r.client.world
 	progress := w.observer.getFinal().getLog().Progress
-	r.core.ApplyProgress(func(receipt outbox.Receipt) outbox.State {
-		switch {
-		case receipt.Index >= progress.Saved.Size:
-			return ""
+	event := outbox.Progress{SavedSize: progress.Saved.Size, ConsistentSize: progress.ConsistentSize}
+	for write := range r.core.ListWrites() {
+		switch receipt := write.Receipt; {
+		case write.State != outbox.Receipted || receipt.Index >= progress.Saved.Size:
 		case w.findBranch(progress.Saved).entries[receipt.Index].LeafHash() == receipt.LeafHash:
-			return outbox.Saved
+			event.SavedReceipts = append(event.SavedReceipts, receipt)
+		default:
+			event.DroppedReceipts = append(event.DroppedReceipts, receipt)
 		}
-		return outbox.Dropped
-	}, progress.ConsistentSize)
-	r.commit()
+	}
+	r.handle(event)
 }
 
 // isFinished reports whether the client needs no further session. Only an honest provider must take every write in the end.
@@ -99,114 +109,113 @@ func (r *writer) put() {
 	value := w.drawHash()
 	put, valueHash := &mutation{writer: r, startMillis: w.nowMillis}, protocol.HashBytes(value[:])
 	r.mutations, w.mutations[valueHash] = append(r.mutations, put), put
-	call := r.core.Submit([]outbox.Mutation{{Key: recordKey, Value: value[:], ValueHash: valueHash}}, w.getNow())
-	deadlineMillis := w.nowMillis + drawElement[uint64](w.random, 300, 1000, 5000)
-	var next func(cause error)
-	next = func(cause error) {
-		if cause == nil && w.nowMillis >= deadlineMillis {
-			cause = errRequestTimeout
-		}
-		if cause != nil && !call.IsDone() {
-			r.core.Detach(call, cause)
-		}
-		if step := r.core.NextStep(call, w.getNow()); step != nil {
-			r.performStep(step, next)
-			return
-		}
-		r.commit()
-		put.endMillis, put.isRefused = w.nowMillis, call.Results[0].State == "" || call.Results[0].State == outbox.Failed
-		w.tracef("%s: the call for %.6s ends in state %q: %v", c.name, valueHash, call.Results[0].State, call.Results[0].Err)
-		w.countEvent("write left in state " + string(call.Results[0].State))
+	r.lastCallID++
+	call := r.lastCallID
+	r.handle(outbox.Submit{Call: call, Mutations: []outbox.Mutation{{OperationID: protocol.OperationID(value[:]), Key: recordKey, Value: value[:], ValueHash: valueHash}}})
+	r.driveCall(call, w.nowMillis+drawElement[uint64](w.random, 300, 1000, 5000), func() {
+		result := r.handle(outbox.Collect{Call: call}).Results[0]
+		put.endMillis, put.isRefused = w.nowMillis, result.State == "" || result.State == outbox.Failed
+		w.tracef("%s: the call for %.6s ends in state %q: %v", c.name, valueHash, result.State, result.Err)
+		w.countEvent("write left in state " + string(result.State))
 		c.finishOperation()
-	}
-	next(nil)
+	})
 }
 
 func (r *writer) resend() {
-	step := r.core.NextResend(r.client.world.getNow())
-	if step == nil {
-		step = new(outbox.Step)
-	}
-	r.performStep(step, func(error) {
+	r.driveCall(outbox.Background, math.MaxUint64, func() {
 		if !r.client.isOffline {
-			r.client.world.scheduleOn(r.client.process, 10, r.resend)
+			r.client.world.scheduleOn(r.client.process, writerPollMillis, r.resend)
 		}
 	})
 }
 
-// performStep calls finish with the cause for which a call must end, or with nil.
-func (r *writer) performStep(step *outbox.Step, finish func(error)) {
-	switch r.commit(); {
-	case len(step.Writes) > 0:
-		r.sendWrites(step, finish)
-	case len(step.Keys) > 0:
-		r.readRecord(step, finish)
+// driveCall performs the requests of call, and runs finish once it is done.
+func (r *writer) driveCall(call outbox.CallID, deadlineMillis uint64, finish func()) {
+	w := r.client.world
+	if w.nowMillis >= deadlineMillis {
+		r.handle(outbox.Detach{Call: call, Cause: errRequestTimeout})
+	}
+	continueAfter := func(delayMillis uint64) {
+		if !r.client.isOffline {
+			w.scheduleOn(r.client.process, delayMillis, func() { r.driveCall(call, deadlineMillis, finish) })
+		}
+	}
+	finishRequest := func(event outbox.Event) {
+		if r.handle(event); call == outbox.Background {
+			continueAfter(10)
+		} else {
+			r.driveCall(call, deadlineMillis, finish)
+		}
+	}
+	switch polled := r.handle(outbox.Poll{Call: call}); {
+	case polled.IsDone:
+		finish()
+	case polled.Request == nil:
+		continueAfter(writerPollMillis)
+	case polled.Request.Kind == outbox.Send:
+		r.sendWrites(call, polled.Request, finishRequest)
 	default:
-		r.client.world.scheduleOn(r.client.process, writerPollMillis, func() { finish(nil) })
+		r.readRecord(call, polled.Request, finishRequest)
 	}
 }
 
-func (r *writer) newProof(checkpoint protocol.Checkpoint, index uint64, entry *protocol.Entry) outbox.Proof {
-	return outbox.Proof{Receipt: outbox.Receipt{Log: r.client.world.identity.ID, Head: checkpoint.TreeHead, Index: index, LeafHash: entry.LeafHash()}, Operation: 1}
+func (r *writer) newHolder(write *protocol.Write, head protocol.TreeHead, index uint64, entry *protocol.Entry) outbox.Holder {
+	return outbox.Holder{Write: *write, Receipt: outbox.Receipt{Log: r.client.world.identity.ID, Head: head, Index: index, LeafHash: entry.LeafHash()}}
 }
 
-func (r *writer) readRecord(step *outbox.Step, finish func(error)) {
-	w := r.client.world
+func (r *writer) readRecord(call outbox.CallID, request *outbox.Request, finish func(outbox.Event)) {
 	policy := r.client.policy
-	if step.IsInspecting() {
+	if request.Kind == outbox.Inspect {
 		policy = session.PolicyRequire
 	}
-	r.client.read(policy, true, func(response *protocol.ReadResponse, call *session.Call) {
+	r.client.read(policy, true, func(response *protocol.ReadResponse, _ *session.Call) {
 		if response == nil {
-			r.core.FinishRead(step, nil, w.getNow())
-			finish(errRequestTimeout)
+			finish(outbox.RequestFailed{Call: call, Err: errRequestTimeout})
 			return
 		}
-		record := response.Results[0].State.Record
-		if record != nil && step.IsInspecting() {
-			proof := r.newProof(response.Checkpoint, response.Checkpoint.Size-1, &response.Tick)
-			proof.IsConfirmed, proof.IsInspected = call.IsConfirmed, true
-			r.core.RecordHolder(record, proof, w.getNow())
+		finished := outbox.ReadFinished{Call: call}
+		if record := response.Results[0].State.Record; record != nil {
+			finished.Holders = append(finished.Holders, r.newHolder(record, response.Checkpoint.TreeHead, response.Checkpoint.Size-1, &response.Tick))
 		}
-		r.core.FinishRead(step, map[string]*protocol.Write{recordKey: record}, w.getNow())
-		finish(nil)
+		finish(finished)
 	})
 }
 
-func (r *writer) sendWrites(step *outbox.Step, finish func(error)) {
+func (r *writer) sendWrites(id outbox.CallID, send *outbox.Request, finish func(outbox.Event)) {
 	c, w := r.client, r.client.world
 	call, err := c.startCall(c.policy, true)
 	if err != nil {
-		finish(r.core.FailSend(step, err, w.getNow()))
+		finish(outbox.RequestFailed{Call: id, Err: err})
 		return
 	}
 	started, request := c.addOperation(call), &serverRequest{write: &protocol.WriteRequest{Views: call.Views.List()}, requestsConfirmation: call.RequestsConfirmation}
-	for _, sent := range step.Writes {
+	for _, sent := range send.Writes {
 		request.write.Writes = append(request.write.Writes, protocol.WriteWithValue{Write: sent.Write, Value: r.values[sent.Sequence]})
 	}
 	w.sentWrites = append(w.sentWrites, request.write.Writes...)
 	c.sendRequest(request, func(receipt wire.Message, err error) {
 		if response, isAnswered := receipt.(*protocol.WriteResponse); isAnswered && err == nil {
 			call.VerifyWrite(request.write, response, request.confirmation)
-			started.view, started.finish = response.Checkpoint, func() {
-				r.core.FinishSend(step, outbox.SendResult{Replica: "server", Results: response.Results, IsConfirmed: call.IsConfirmed, PolicyErr: call.Err})
-				finish(nil)
-			}
-			err = c.receiveResponse(started, func() { r.recordHolders(started, response) })
+			started.view, started.finish = response.Checkpoint, func() { finish(outbox.SendFinished{Call: id, IsConfirmed: call.IsConfirmed, PolicyErr: call.Err}) }
+			err = c.receiveResponse(started, func() { r.recordAnswer(id, started, response) })
 		}
 		if err != nil {
-			finish(r.core.FailSend(step, err, w.getNow()))
+			finish(outbox.RequestFailed{Call: id, Err: err})
 		}
 	})
 }
 
-func (r *writer) recordHolders(sent *operation, response *protocol.WriteResponse) {
-	for _, result := range response.Results {
+func (r *writer) recordAnswer(call outbox.CallID, sent *operation, response *protocol.WriteResponse) {
+	answer := outbox.SendAnswered{Call: call, Replica: "server", Refusals: make([]error, len(response.Results))}
+	for index, result := range response.Results {
 		if holder := result.Holder; holder != nil {
 			sent.version = max(sent.version, holder.Entry.Write.Version)
-			r.core.RecordHolder(holder.Entry.Write, r.newProof(response.Checkpoint, holder.Index, &holder.Entry), r.client.world.getNow())
+			answer.Holders = append(answer.Holders, r.newHolder(holder.Entry.Write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry))
+		} else {
+			answer.Refusals[index] = &result.Refusal.Error
 		}
 	}
+	r.handle(answer)
 }
 
 // checkEvent requires that a write whose caller has gone fails only because of another client's write.

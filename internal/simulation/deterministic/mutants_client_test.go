@@ -12,10 +12,10 @@ var clientMutants = map[string]mutant{
 	"C5_relay_is_trusted":       {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
 	"C5_repeated_member_counts": {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
 	"writes_share_a_version": {Saved, []patch{
-		{outboxPath + "queue.go", "return max(q.version, last.Write.Version)", "return q.version + 0*last.Write.Version"},
-		{outboxPath + "resolve.go", "case winner.Sequence < loser.Sequence && loser.IsUnconditional:", "case false:"},
+		{outboxPath + "queue.go", "max(previousVersion, next.KnownVersion) + 1;", "max(0*previousVersion, next.KnownVersion) + 1;"},
+		{outboxPath + "history.go", "if later.Sequence <= own.Sequence {", "if true {"},
 	}},
-	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "step.go", "o.addOutgoing(step, next)", "for _, next := range queue.pending { o.addOutgoing(step, next) }"}}},
+	"queued_write_is_pipelined": {Saved, []patch{{outboxPath + "request.go", "append(send.sent, next)", "append(send.sent, queue.pending...)"}}},
 }
 
 func removeSuspension(condition string) []patch {

@@ -1,0 +1,170 @@
+package outbox
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// history is what one response shows about the versions of one key.
+type history struct {
+	// holders and searchedVersions are ascending. A searched version below the last holder's is missing if it has no holder.
+	holders          []Holder
+	searchedVersions []uint64
+	// isConfirmed says that the log is confirmed or saved. Any other decides nothing about a write but the holder itself.
+	isConfirmed bool
+	// isExhaustive says that no node is left to ask for the missing versions.
+	isExhaustive bool
+}
+
+func (h *history) hasHolder(version uint64) bool {
+	_, found := slices.BinarySearchFunc(h.holders, version, func(holder Holder, version uint64) int { return cmp.Compare(holder.Write.Version, version) })
+	return found
+}
+
+func (h *history) isMissing(version uint64) bool {
+	_, isSearched := slices.BinarySearch(h.searchedVersions, version)
+	return isSearched && len(h.holders) > 0 && version < h.holders[len(h.holders)-1].Write.Version && !h.hasHolder(version)
+}
+
+// NeedsReceipt reports whether holder is an unresolved write of this outbox. isConfirmed is that of its log.
+func (o *Outbox) NeedsReceipt(holder *protocol.Write, isConfirmed bool) bool {
+	own := o.findOwnWrite(holder, isConfirmed)
+	return own != nil && (own.isActive() || own.IsStopped)
+}
+
+// findOwnWrite also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid.
+func (o *Outbox) findOwnWrite(holder *protocol.Write, isConfirmed bool) *write {
+	own := o.writesByID[holder.OperationID]
+	if own != nil && (own.Write == *holder || (isConfirmed && own.Write.Key == holder.Key && own.Write.Signer == holder.Signer && own.Write.ValueHash == holder.ValueHash)) {
+		return own
+	}
+	return nil
+}
+
+// recordHistory takes the client's own holders first, so that no conflict stops a write that has applied with another version.
+func (o *Outbox) recordHistory(queue *keyQueue, h history) {
+	for index := range h.holders {
+		o.recordHolder(queue, &h.holders[index], h.isConfirmed)
+	}
+	if !h.isConfirmed {
+		return
+	}
+	for _, version := range h.searchedVersions {
+		if h.isMissing(version) {
+			o.recordMissingVersion(queue, version, h.isExhaustive)
+		}
+	}
+	for index := range h.holders {
+		o.recordTakenVersion(queue, h.holders[index].Write.Version)
+	}
+	for _, stopped := range queue.stopped {
+		o.searchCopyVersions(stopped, &h)
+	}
+}
+
+// recordHolder gives holder its receipt if it is the client's own, and lets the client's later writes replace it.
+func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool) {
+	own := o.findOwnWrite(&holder.Write, isConfirmed)
+	switch {
+	case own == nil:
+		o.versions.remove(queue.key)
+		queue.isVersionRecent = false
+	case own.isActive() || own.IsStopped:
+		if own.Write = holder.Write; isConfirmed && o.isForEarlierLog(own) {
+			o.recordPredecessors(queue, own, holder.Receipt)
+		}
+		own.Operation = holder.Operation
+		o.recordReceipt(queue, own, Receipted, holder.Receipt, isConfirmed)
+		o.recordVersion(queue.key, holder.Write.Version)
+	case isConfirmed:
+		if own.Receipt == holder.Receipt {
+			o.confirmWrite(own)
+		}
+		queue.followWrite(own, holder.Write.Version, true)
+	}
+}
+
+// recordReceipt resolves own, which a log holds.
+func (o *Outbox) recordReceipt(queue *keyQueue, own *write, state State, receipt Receipt, isConfirmed bool) {
+	// A later write has moved down to the version of a stopped one, and only a confirmed log may move it up again.
+	if isConfirmed || own.isActive() {
+		queue.followWrite(own, own.Write.Version, isConfirmed)
+	}
+	if queue.removeWrite(own); own.State == Withdrawn {
+		o.finished = removeElement(o.finished, own)
+	}
+	if !isConfirmed {
+		o.unconfirmed = append(o.unconfirmed, own)
+	}
+	own.Receipt, own.PreviousReceipt, own.IsConfirmed = receipt, Receipt{}, isConfirmed
+	own.IsQueued, own.IsStopped, own.MayBeRetried, own.HasMissingHolder, own.CopyVersions = false, false, false, false, VersionRange{}
+	if o.setState(own, state, nil); own.sender == nil { // Otherwise its call first waits for the confirmation.
+		o.completeWrite(own, nil)
+	}
+}
+
+// followWrite lets the writes after own replace it. The store needs no change, because Load infers that from their versions.
+func (q *keyQueue) followWrite(own *write, version uint64, isConfirmed bool) {
+	for _, writes := range [][]*write{q.stopped, q.pending} {
+		for _, later := range writes {
+			if later.Sequence <= own.Sequence {
+				continue
+			}
+			if later.KnownVersion = max(later.KnownVersion, version); isConfirmed {
+				later.CopyVersions.removeUpTo(version)
+			}
+		}
+	}
+}
+
+// recordMissingVersion takes the fact that an unknown write holds version. That may be any write which was sent with it.
+func (o *Outbox) recordMissingVersion(queue *keyQueue, version uint64, includesPending bool) {
+	for _, own := range queue.listUnresolved() {
+		if own.Write.Version == version && !own.IsQueued && (includesPending || own.IsStopped) {
+			own.IsQueued, own.HasMissingHolder = true, true
+		}
+	}
+	if includesPending {
+		o.recordTakenVersion(queue, version)
+	}
+}
+
+// recordTakenVersion takes the fact that a confirmed log has version, and that no unresolved write is known to hold it.
+// A write that was made without knowing that version must not replace it, because it may be a revocation, unless its caller still waits.
+func (o *Outbox) recordTakenVersion(queue *keyQueue, version uint64) {
+	queue.version = max(queue.version, version)
+	for _, own := range queue.listUnresolved() {
+		if own.Write.Version == version && !own.IsQueued {
+			own.IsQueued, own.Problem = true, newConflictError(queue.key, version)
+		}
+		switch {
+		case own.IsStopped:
+		case own.HasMissingHolder:
+			o.stopWrite(own, cmp.Or(own.Problem, fmt.Errorf("no node retains the entry of key %q version %d", queue.key, version)))
+		case version <= own.KnownVersion || version > own.Write.Version:
+		case !own.IsQueued: // An earlier release has sent it, or a previous log held it.
+			o.stopWrite(own, fmt.Errorf("%w: another client wrote key %q version %d while version %d was pending", ErrWithdrawn, queue.key, version, own.Write.Version))
+		case own.canRetry():
+			own.task.hasRead = false
+			o.reopenWrite(own, version, o.config.Log.Binding)
+		default:
+			o.stopWrite(own, newConflictError(queue.key, version))
+		}
+	}
+}
+
+func newConflictError(key string, version uint64) error {
+	return fmt.Errorf("%w: another write holds key %q version %d", clienterror.ErrConflict, key, version)
+}
+
+// searchCopyVersions removes the leading CopyVersions of stopped that h covers.
+func (o *Outbox) searchCopyVersions(stopped *write, h *history) {
+	for versions := &stopped.CopyVersions; !versions.isEmpty() && (h.hasHolder(versions.First) || h.isMissing(versions.First)); versions.removeUpTo(versions.First) {
+		stopped.HasMissingHolder = stopped.HasMissingHolder || h.isMissing(versions.First)
+		o.markDirty(stopped)
+	}
+}
