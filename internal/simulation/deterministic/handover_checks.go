@@ -10,6 +10,8 @@ import (
 type handoverRecord struct {
 	// faultSlot is the slot in which plan.handoverFault has started, or 0.
 	faultSlot uint64
+	// probedSize is the size of the log before the last epoch of that fault.
+	probedSize uint64
 	// stops has the latest takeover that each aggregator has synced, by index in aggregatorKeys.
 	stops [2 * groupSize]syncedTakeover
 }

@@ -84,11 +84,14 @@ func (w *world) injectHandoverFaults() {
 			fault.inject(w)
 		}
 	case !fault.keepsService || slot < record.faultSlot+handoverFaultSlots-epochBlocks:
+		record.probedSize = w.main.getSize()
 	case slot < record.faultSlot+handoverFaultSlots:
 		w.requestFinalConfirmation()
 	case slot == record.faultSlot+handoverFaultSlots:
-		if !w.hasFinalConfirmation {
-			w.failf(Progress, "no set of aggregators confirms a read during a handover with %s", fault.name)
+		for _, r := range w.cluster.replicas {
+			if r.cosigning.GetStatus().ConfirmedSize <= record.probedSize {
+				w.failf(Progress, "%s gets no confirmation in the last epoch of a handover with %s", r.name, fault.name)
+			}
 		}
 		w.hasFinalConfirmation = false
 	}
