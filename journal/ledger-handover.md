@@ -32,6 +32,16 @@ Nothing is decided outside the ledger, so a lost disk loses no vote. The price i
 - **A lost disk loses the stop.** The node could follow lagging validators and resume. A peer with a later active configuration therefore does not count for its recovery (mutant `recovery_ignores_a_stop`). A faulty peer that claims one only excludes itself.
 - **A member of both lists recovers from the active one.** With abcd replaced by abef, a and the recovered peers b, c and d need not hold what a, e and f have confirmed.
 - **A replaced member recovers from the final state's list.** The first version used the tip's, where the handover can already be complete. During a pause of finality, wiped old members then never recovered, and a restarted new one waited for them.
+- **A last head is no view.** It may have only a proposal, so it cannot convict, and an unsigned one may be a lie. A peer counts once the log contains its head, which makes a liar a silent member.
+  An `ok` report needs those heads with their values. If f + 1 stay missing for half an epoch, the epoch is `overdue`; without that, a provider that split the two sets prevented every verdict.
+
+## Measurements
+
+One run of the manual's procedure with 15 processes on 4 shared cores, default ledger parameters, 500 reads and 100 writes a second, before last heads were compared: `configure --wait handover` took 72 s. All 78,000 operations were confirmed and audited,
+also after a second old member was stopped. The slowest read took 102 ms and the slowest write 151 ms. The third release's `get` and `status` succeeded 125 times each meanwhile.
+
+The simulator's first check of `recovery_ignores_a_stop` waited for a cosignature, and missed the mutant in 100 seeds. It now checks the recovery itself.
+The mutant `every_summary_counts_for_closed_epochs` was deleted: its trigger was a long handover, in which nothing is `overdue` any more.
 
 ## A new client in a ledger outage
 

@@ -9,7 +9,7 @@ import (
 
 const (
 	reasonRecovering = "recovering: waiting for the ledger and for a quorum of aggregators"
-	reasonHandover   = "waiting for the takeover of its configuration, and for the last heads of a quorum of the replaced aggregators"
+	reasonHandover   = "waiting for the last heads of a quorum of the replaced aggregators"
 )
 
 // updateReadiness makes /readyz describe what the disk holds now, so that an operator
@@ -32,7 +32,8 @@ func (a *aggregator) findNotReadyReason() string {
 	if a.log.isDiskFull.Load() {
 		return errDiskReserve.Error()
 	}
-	if reason := a.findMissingData(view); reason != "" || a.cosigning.Load().suspension != audit.SuspensionHandover {
+	state := a.cosigning.Load()
+	if reason := a.findMissingData(view); reason != "" || state.suspension != audit.SuspensionHandover || state.membership.ConfigurationSequence > view.activeSequence {
 		return reason
 	}
 	return reasonHandover

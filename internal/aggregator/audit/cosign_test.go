@@ -152,7 +152,7 @@ func TestNewConfigurationCosignsAfterTheOldOneHasStopped(t *testing.T) {
 	old[1].isMuted, successor.isReplayStopped = false, true
 	c.appendTicks(1)
 	c.runBlocks(1)
-	c.requireSuspension(successor, audit.SuspensionMissingView)
+	c.requireSuspension(successor, audit.SuspensionHandover)
 	successor.isReplayStopped = false
 	c.advanceTime(0)
 	c.requireCosignature(successor, 1)

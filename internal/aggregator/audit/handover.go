@@ -14,6 +14,8 @@ type handover struct {
 	sequence uint64
 	// proof is the final block that has raised sequence. It is durable, because this node may be the only one that has seen it.
 	proof *ledgerapi.FinalState
+	// stoppedHeads is volatile.
+	stoppedHeads map[protocol.PublicKey]*stoppedHead `sample:"-"`
 }
 
 // Code implements wire.Message.
@@ -37,6 +39,9 @@ func (c *Core) recordTakeover(proof *ledgerapi.FinalState) {
 		c.handover = handover{sequence: sequence, proof: proof}
 		c.putValue(string(kindHandover), &c.handover)
 	}
+	if c.handover.stoppedHeads == nil {
+		c.handover.stoppedHeads = map[protocol.PublicKey]*stoppedHead{}
+	}
 }
 
 // hasReached reports whether a node had made its last acknowledgment and cosignature under the configurations before configuration.
@@ -58,7 +63,7 @@ func (c *Core) hasHandover(configurations []protocol.LogConfiguration, epoch uin
 
 // isHandoverComplete reports whether this node's log and views stand for all that the configurations before the active one have confirmed.
 func (c *Core) isHandoverComplete() bool {
-	return c.hasQuorum(c.findOwnGroup(), nil) && c.hasHandover(c.final.ListConfigurations(), c.getActiveConfiguration().FirstEpoch)
+	return c.hasQuorum(c.findOwnGroup(), nil) && c.hasHandover(c.final.ListConfigurations(), c.getActiveConfiguration().FirstEpoch) && c.hasStoppedHeads(c.log.Size)
 }
 
 // mayReportOverdue is false while this node may lack only what the replaced members have yet to hand over.

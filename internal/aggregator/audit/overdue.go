@@ -61,6 +61,8 @@ func (c *Core) findOmission(held protocol.TreeHead) omission {
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	case held.Size < requiredSize:
 		return omission{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
+	case c.followsHandover(epoch) && c.areStoppedHeadsOverdue():
+		return omission{reason: protocol.ReasonViewUnresolved}
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
 		return omission{reason: protocol.ReasonViewUnresolved}
 	}

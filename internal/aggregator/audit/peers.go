@@ -33,6 +33,8 @@ type Summary struct {
 	AcknowledgmentEpoch uint64
 	// ActiveSequence is that of a configuration before which the sender has durably stopped cosigning.
 	ActiveSequence uint64
+	// LastHead extends every head that the sender has cosigned.
+	LastHead protocol.TreeHead
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
 	// OverflowEpoch, if set, limits IsComplete to the views of earlier epochs.
@@ -48,6 +50,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&s.AcknowledgmentEpoch)
 	c.Uint(&s.ActiveSequence)
+	s.LastHead.Code(c)
 	c.Bool(&s.IsComplete)
 	hasOverflow := s.OverflowEpoch != nil
 	if c.Bool(&hasOverflow); hasOverflow {
@@ -89,7 +92,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, IsComplete: true}
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, LastHead: c.getLastHead(), IsComplete: true}
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -127,6 +130,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
+	c.recordStoppedHead(peer, answer, summary.LastHead)
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return

@@ -1,6 +1,10 @@
 package audit
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"cmp"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // CheckRetirement returns nil if sealed is the owner's retirement of log, or its registration of a successor.
 func CheckRetirement(sealed []byte, ledgerID protocol.Hash, log *protocol.Log) error {
@@ -41,13 +45,20 @@ func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}
 	c.refreshLog()
-	head := new(protocol.Frontier).Head()
+	last := membership.SignLastHead(c.getLastHead(), membership.Member, c.config.Key)
+	return &last, c.err
+}
+
+// getLastHead returns a head that extends every one that this node has cosigned.
+func (c *Core) getLastHead() protocol.TreeHead {
 	if _, isUnproven := c.findView(c.suspension.retained); isUnproven {
-		head = c.suspension.retained // Nothing was cosigned since the snapshot.
-	} else if c.log.Size > 0 {
-		if head, err = c.config.Log.HeadAt(c.log.Size); err != nil {
-			return nil, err
-		}
+		return c.suspension.retained // Nothing was cosigned since the snapshot.
 	}
-	return new(membership.SignLastHead(head, membership.Member, c.config.Key)), nil
+	size := c.config.Log.GetStatus().Size
+	if size == 0 {
+		return new(protocol.Frontier).Head()
+	}
+	head, err := c.config.Log.HeadAt(size)
+	c.err = cmp.Or(c.err, err)
+	return head
 }

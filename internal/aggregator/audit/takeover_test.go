@@ -208,3 +208,26 @@ func TestClientAcceptsTheOldSetDuringAPauseOfFinality(t *testing.T) {
 		t.Fatalf("a client in epoch %d refuses the confirmation of the active configuration", facts.Epoch)
 	}
 }
+
+// The old members have confirmed a head of which only a client has the checkpoint. The provider continues without it.
+func TestNewMembersNeedTheHeadsThatHaveNoCheckpoint(t *testing.T) {
+	c := newCluster(t, 0)
+	c.addMembers(4)
+	c.proposeGroups([]int{4, 5, 6, 7})
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	confirmed := c.server.Fork()
+	writeKey(confirmed, "key", "revoked")
+	for _, m := range c.members[:4] {
+		m.log.replayFrom(confirmed)
+		m.log.status.Checkpoint, m.isReplayStopped = c.server.Checkpoint(), true
+	}
+	c.finishEpoch(1)
+	for _, m := range c.members[4:] {
+		if cosignature, _ := m.core.Cosign(); cosignature != nil {
+			t.Fatalf("a new member cosigns size %d without the confirmed head of size %d", cosignature.Head.Size, confirmed.Size())
+		}
+	}
+	if verdicts, _ := c.listFinalRecords(); len(verdicts) != 2 || verdicts[1].Outcome != protocol.Unverified {
+		t.Fatalf("the %d final verdicts end with %+v; expected epoch 1 to be unverified", len(verdicts), verdicts[len(verdicts)-1])
+	}
+}
