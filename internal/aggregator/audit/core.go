@@ -115,9 +115,8 @@ type Core struct {
 	tip, final             *contract.LogState
 	tipHeight, finalHeight uint64
 
-	isRecovered   bool
-	recoveryGroup protocol.AggregatorGroup
-	peerAnswers   map[protocol.PublicKey]peerAnswer
+	isRecovered bool
+	peerAnswers map[protocol.PublicKey]peerAnswer
 	// unwrittenViews holds, by size, the overflowed views that are still in effects.
 	unwrittenViews map[uint64]view
 	scan           receiptScan
