@@ -38,7 +38,6 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), api.RouteCosign: new(api.CosignRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
-	protocol.RouteValues: new(protocol.ValueQuery), protocol.RouteRelayValues: new(protocol.TreeHead),
 	protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), ledgerapi.RouteRecords: new(protocol.RecordRequest), ledgerapi.RouteFindRecord: new(ledgerapi.LabelRequest),
 	ledgerapi.RouteHeads: new(ledgerapi.HeadsRequest), ledgerapi.RouteState: new(protocol.Hash), ledgerapi.RouteFinal: new(protocol.Hash),

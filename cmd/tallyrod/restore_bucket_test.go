@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -26,8 +28,20 @@ func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
 	c.runCommand("export backup")
 	testutil.WaitUntil(t, commandTimeout, "every value is uploaded", func() bool { return c.countLocalValues() == 0 })
 	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
-	c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
-	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	loseObject := func() {
+		c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
+		injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	}
+	loseObject()
+	c.expectItem(reader, "demo/lost", 1, lost) // The servers have fetched it from the aggregators.
+	testutil.WaitUntil(t, commandTimeout, "the value is uploaded again", func() bool { return c.countLocalValues() == 0 })
+
+	for _, path := range c.listAggregatorBlobs() {
+		if filepath.Base(path) == protocol.HashBytes([]byte(lost)).String() {
+			c.expectNoError(os.Remove(path))
+		}
+	}
+	loseObject()
 	c.expectItem(reader, "demo/kept", 1, kept)
 	testutil.WaitUntil(t, commandTimeout, "status reports the loss", func() bool { return strings.Contains(c.runCommand("status --json"), "values_lost") })
 	const arguments = "import backup --config owner.yaml --allow-unverified"

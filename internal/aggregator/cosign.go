@@ -126,6 +126,8 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 		a.pushPage(request.Start, request.Page)
 	} else if request.Page != nil { // Without TLS, or behind a proxy that terminates it, the server is anonymous too.
 		a.log.follower.PushAnonymous(request.Start, request.Page)
+	} else if request.MinimumSize == 0 && a.isServerKey(call.GetRegisteredKey()) {
+		a.log.follower.ExpectPush()
 	}
 	held := &a.cosignWaiters
 	held.mutex.Lock()

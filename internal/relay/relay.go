@@ -53,7 +53,6 @@ type Relay struct {
 
 	attestations *batcher[*attestationCall]
 	boundaries   *batcher[*inbound.Call]
-	valueQueries *batcher[valueCall]
 	progress     progressFeed
 	status       statusFeed
 
@@ -68,7 +67,6 @@ func New(server *inbound.Server, options Options) *Relay {
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
 		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
 		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
-		valueQueries: newBatcher[valueCall](maxPendingValueQueries/4, maxPendingValueQueries),
 		aggregators:  map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and value queries."}, []string{"route", "result"}),
@@ -76,7 +74,6 @@ func New(server *inbound.Server, options Options) *Relay {
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
-	server.Handle(protocol.RouteRelayValues, maxRequestBytes, r.admitValueQuery)
 	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	if options.Prove != nil {
 		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
@@ -94,7 +91,6 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
-	tasks.Go(func() { r.valueQueries.run(ctx, valueInterval, r.relayValueQueries) })
 	tasks.Go(func() { r.followStatus(ctx) })
 	if r.options.Prove != nil {
 		r.followProgress(ctx)

@@ -121,13 +121,6 @@ func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected
 		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)
 		return &signed, []*protocol.Signature{&signed.Signature}
 	})
-	handleWithFault(server, protocol.RouteValues, injected, func(query *protocol.ValueQuery) (wire.Message, []*protocol.Signature) {
-		if injected == faultUnknownView {
-			query.Views[0].Size += 100
-		}
-		answer := r.cosigners.SignValues(query.Views, key)
-		return &answer, []*protocol.Signature{&answer.Signature}
-	})
 	handleWithFault(server, protocol.RouteLogStatus, injected, func(*wire.Empty) (wire.Message, []*protocol.Signature) {
 		configuration := r.genesis.Log
 		configuration.Sequence = 1
@@ -190,11 +183,6 @@ func (r *testRelay) checkQueries(client int) error {
 	return errors.Join(r.cosigners.VerifyBoundaries(nonce, boundaries), progress.Record.Verify(r.genesis, nil), proven.CheckLeaf(0, protocol.HashLeaf(r.log.Entries[0])))
 }
 
-func (r *testRelay) checkValues(client int) error {
-	view, confirmation := protocol.TreeHead{Size: uint64(1 + client%3)}, new(protocol.ValueConfirmation)
-	return errors.Join(r.call(protocol.RouteRelayValues, &view, confirmation), r.cosigners.VerifyValueConfirmation(view, confirmation))
-}
-
 func TestOneFaultyAggregatorSpoilsNoAnswer(t *testing.T) {
 	for _, injected := range []fault{"none", faultRefusing, faultSilent, faultInvalidSignature, faultUnknownView, faultLateEpoch} {
 		t.Run(string(injected), func(t *testing.T) {
@@ -204,7 +192,7 @@ func TestOneFaultyAggregatorSpoilsNoAnswer(t *testing.T) {
 			for client := range 32 {
 				clients.Go(func() {
 					time.Sleep(time.Duration(client/4) * attestationInterval) // Each batch asks a random quorum first.
-					if err := errors.Join(r.checkAttestation(client), r.checkQueries(client), r.checkValues(client)); err != nil {
+					if err := errors.Join(r.checkAttestation(client), r.checkQueries(client)); err != nil {
 						t.Errorf("client %d: %v", client, err)
 					}
 				})
@@ -223,8 +211,6 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 	}{
 		{protocol.RouteRelayAttest, r.makeAttestation(0), protocol.CodeUnavailable},
 		{protocol.RouteRelayBoundary, new(protocol.Hash), protocol.CodeUnavailable},
-		{protocol.RouteRelayValues, new(protocol.TreeHead), protocol.CodeUnavailable},
-		{protocol.RouteRelayValues, new(wire.Empty), protocol.CodeInvalid},
 		{protocol.RouteRelayAttest, new(protocol.Attestation), protocol.CodeNotFound},
 		{protocol.RouteRelayAttest, new(wire.Empty), protocol.CodeInvalid},
 		{protocol.RouteRelayBoundary, new(wire.Empty), protocol.CodeInvalid},

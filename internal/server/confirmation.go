@@ -131,7 +131,8 @@ func (f *confirmer) streamLog(ctx context.Context) error {
 					started = append(started, client.Start(ctx, api.RouteCosign, request))
 				}
 			}
-			calls.Go(func() { f.finishPush(ctx, push, started) })
+			timeout := f.addPushSize(&push, requests)
+			calls.Go(func() { f.finishPush(ctx, push, started, timeout) })
 		}
 		return nil
 	})
@@ -157,8 +158,18 @@ func (f *confirmer) encodeRequests(push cosigning.Push) (requests [][]byte) {
 	}
 }
 
-func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started []transport.PendingCall) {
-	ctx, cancel := context.WithTimeout(ctx, cosigning.PushTimeout)
+func (f *confirmer) addPushSize(push *cosigning.Push, requests [][]byte) (timeout time.Duration) {
+	byteCount := 0
+	for _, request := range requests {
+		byteCount += len(request)
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.core.AddPushSize(push, byteCount)
+}
+
+func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started []transport.PendingCall, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var answer *api.CosignResponse
 	for index := range started {

@@ -98,7 +98,7 @@ func (c *Core[Held]) sendAnnouncement() {
 func (c *Core[Held]) isPartitioned() bool { return !c.hasQuorumOf(c.isReachable) }
 
 func (c *Core[Held]) isReachable(member *stream) bool {
-	return !member.hasFailed && (member.inflightCount == 0 || c.now < member.answerDeadline)
+	return member.isAnsweringAt(c.now - min(member.transferTime, maxTransferTime))
 }
 
 func (c *Core[Held]) isReplaying(member *stream) bool {

@@ -57,3 +57,21 @@ func TestFollowersSendNoEntriesWhileTheAggregatorsAreDown(t *testing.T) {
 		t.Errorf("the replicas pushed %v entries; expected only the leader's", counts)
 	}
 }
+
+func TestLargePushOnASlowLinkIsNoPartition(t *testing.T) {
+	const byteCount = 1 << 20
+	const transferTime = byteCount * 8 * time.Second / 5_000_000
+	s := newTestSystem(t)
+	s.leader.AddHead(0, s.log.AppendTick(protocol.Hash{}).TreeHead)
+	for _, push := range s.leader.TakeEffects().Pushes {
+		if timeout := s.leader.AddPushSize(&push, byteCount); timeout < PushTimeout+transferTime {
+			t.Errorf("the timeout is %s; expected at least %s more than PushTimeout", timeout, transferTime)
+		}
+	}
+	if s.leader.Tick(transferTime); s.leader.isPartitioned() || !s.leader.TakeEffects().Pushes[0].IsProgressQuery {
+		t.Error("expected progress queries and no partition while the push is in transit")
+	}
+	if s.leader.Tick(2 * transferTime); !s.leader.isPartitioned() {
+		t.Error("expected a partition after twice the time of the transfer")
+	}
+}

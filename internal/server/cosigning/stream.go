@@ -14,6 +14,11 @@ const (
 	PushTimeout = 2 * time.Second
 	// answerTimeout makes a silent aggregator count as unreachable. One that lags still answers within protocol.MaxConfirmationHold.
 	answerTimeout = 2 * protocol.MaxConfirmationHold
+	// Both grow by the time that the unanswered pushes of over maxSmallPushBytes take at minPushBytesPerSecond, up to maxTransferTime.
+	// Otherwise a large batch on a slow link counts as a partition, and other replicas send it again.
+	maxSmallPushBytes     = 64 << 10
+	minPushBytesPerSecond = 400 << 10
+	maxTransferTime       = 8 * time.Second
 	// laggingTimeout replaces answerTimeout for the pacing of writes, if the last answer showed a lag. An
 	// overloaded aggregator answers late, and would otherwise get the higher write rate of an outage.
 	laggingTimeout = 10 * time.Second
@@ -41,6 +46,8 @@ type Push struct {
 	WithEvidence bool
 	// IsProgressQuery marks a call that has no entries, waits for no cosignature, and needs another connection than the other pushes.
 	IsProgressQuery bool
+	// transferTime is set by AddPushSize.
+	transferTime time.Duration
 }
 
 // stream is this replica's state for one aggregator.
@@ -52,6 +59,8 @@ type stream struct {
 	retryTime     time.Duration
 	// answerDeadline applies while inflightCount is positive.
 	answerDeadline time.Duration
+	// transferTime is the total of the unanswered pushes.
+	transferTime time.Duration
 	// laggingExpiry is 0 unless the last answer lacked more than maxResentEntries.
 	laggingExpiry time.Duration
 	// congestionExpiry is laggingTimeout after the last answer to a progress query.
@@ -125,10 +134,27 @@ func (c *Core[Held]) continueStream(member *stream, isProbe bool) {
 
 // queryProgress tells a stream that waits for a slow link from an outage, in which the leader would take more writes than that link carries.
 func (c *Core[Held]) queryProgress(member *stream) {
-	if c.isLeader() && !c.isReachable(member) && c.now >= member.progressQueryTime {
+	if c.isLeader() && !member.isAnsweringAt(c.now) && c.now >= member.progressQueryTime {
 		member.progressQueryTime = c.now + progressQueryInterval
 		c.effects.Pushes = append(c.effects.Pushes, Push{To: member.endpoint, IsProgressQuery: true})
 	}
+}
+
+// AddPushSize takes the encoded size of a push that is being sent. It returns the timeout that replaces PushTimeout.
+func (c *Core[Held]) AddPushSize(push *Push, byteCount int) (timeout time.Duration) {
+	member := findStream(c.streams, push.To)
+	if member == nil || push.IsProgressQuery {
+		return PushTimeout
+	}
+	if byteCount > maxSmallPushBytes {
+		push.transferTime = time.Duration(byteCount) * time.Second / minPushBytesPerSecond
+		member.transferTime += push.transferTime
+	}
+	return PushTimeout + min(member.transferTime, maxTransferTime)
+}
+
+func (s *stream) isAnsweringAt(now time.Duration) bool {
+	return !s.hasFailed && (s.inflightCount == 0 || now < s.answerDeadline)
 }
 
 // AddAnswer takes the answer to push, or nil if the call failed.
@@ -144,6 +170,7 @@ func (c *Core[Held]) AddAnswer(now time.Duration, push Push, answer *api.CosignR
 		}
 		return
 	}
+	member.transferTime = max(0, member.transferTime-push.transferTime)
 	if member.inflightCount, member.hasFailed = max(0, member.inflightCount-1), answer == nil; member.hasFailed {
 		member.retryTime = now + retryInterval
 		return

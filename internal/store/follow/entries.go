@@ -63,7 +63,7 @@ func (f *Follower) getEntryDemand() Demand {
 	if progress.IsBehind || f.store.Size() < progress.CommittedSize {
 		return DemandMissing
 	}
-	if last != nil && time.Since(last.time) < streamTimeout && !f.hasPushGap() {
+	if f.isStreamActive() && !f.hasPushGap() {
 		return DemandNone
 	}
 	return DemandPoll

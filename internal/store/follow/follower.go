@@ -82,8 +82,8 @@ type Follower struct {
 	takenEnd atomic.Uint64
 	// lastPush is the latest replay of a pushed page, or nil.
 	lastPush atomic.Pointer[pushedReplay]
-	// authenticatedPushTime is that of the latest call of Push, or nil.
-	authenticatedPushTime atomic.Pointer[time.Time]
+	// authenticatedPushTime and progressQueryTime are those of the latest calls of Push and ExpectPush, or nil.
+	authenticatedPushTime, progressQueryTime atomic.Pointer[time.Time]
 }
 
 // NewFollower returns a Follower of log that fills store.

@@ -75,6 +75,15 @@ func (f *Follower) Push(start uint64, response *api.Page) {
 	f.queuePage(start, response)
 }
 
+// ExpectPush follows a server's progress query, which shows that its pages are still crossing the link. A poll would fetch them again.
+func (f *Follower) ExpectPush() { f.progressQueryTime.Store(new(time.Now())) }
+
+// isStreamActive reports whether pushed pages have recently continued the log, or are in transit.
+func (f *Follower) isStreamActive() bool {
+	last, queryTime := f.lastPush.Load(), f.progressQueryTime.Load()
+	return (last != nil && time.Since(last.time) < streamTimeout) || (queryTime != nil && time.Since(*queryTime) < streamTimeout*3/2)
+}
+
 // PushAnonymous is Push for a caller that may be anyone. So that such pages cannot displace a server's, they count only
 // while Push is not called, and only if they are proven to hold signed entries that neither the log nor a queued page has.
 func (f *Follower) PushAnonymous(start uint64, response *api.Page) {

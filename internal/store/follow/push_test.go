@@ -91,3 +91,16 @@ func TestNoEntriesAreFetchedWhileTheReplayLimitsTheStream(t *testing.T) {
 		}
 	})
 }
+
+func TestNoEntriesArePolledWhileAPushIsInTransit(t *testing.T) {
+	t.Parallel()
+	h := newProvider(t).openHolder(crashdisk.New(), refuseRequest)
+	synctest.Test(t, func(t *testing.T) {
+		if h.ExpectPush(); h.getEntryDemand() != DemandNone {
+			t.Errorf("the demand after a progress query is %v; expected none", h.getEntryDemand())
+		}
+		if time.Sleep(2 * streamTimeout); h.getEntryDemand() != DemandPoll {
+			t.Errorf("the demand without further queries is %v; expected polls", h.getEntryDemand())
+		}
+	})
+}
