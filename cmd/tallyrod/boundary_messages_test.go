@@ -33,6 +33,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteRead: new(protocol.ReadRequest), protocol.RouteConfirmedRead: new(protocol.ReadRequest), receipt.RouteBatch: new(receipt.BatchRequest),
 	protocol.RouteWrite: new(protocol.WriteRequest), protocol.RouteConfirmedWrite: new(protocol.WriteRequest), protocol.RouteConfirmation: new(protocol.TreeHead),
 	protocol.RouteEntries: new(protocol.EntriesRequest), protocol.RouteProof: new(protocol.ProofRequest),
+	api.RouteTakeover:     new(api.TakeoverRequest),
 	protocol.RouteRecords: new(protocol.RecordsRequest), protocol.RouteHolder: new(protocol.HolderRequest), protocol.RouteRecordsAt: new(protocol.RecordsAtRequest),
 	protocol.RouteAttest: new(protocol.Attestation), protocol.RouteRelayAttest: new(protocol.Attestation), protocol.RouteAttestBatch: new(protocol.AttestationBatch),
 	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), api.RouteCosign: new(api.CosignRequest),

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // requireStreamer asserts that from now on only the replica with index sends entries, and that everything is confirmed and reported to the leader.
