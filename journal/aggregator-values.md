@@ -1,5 +1,7 @@
 # Values at the aggregators
 
+This design was replaced by [values with their entries](values-with-entries.md), apart from object storage and the cap.
+
 **Decision.** An aggregator keeps values in a second database beside its log: a journal of recent entries with their values, and one record per key below the journal. Small values arrive in the stream, and the others by
 `/v1/entries` and `/v1/records`. The owner's cap is the key `_max_stored_bytes`.
 

@@ -146,13 +146,12 @@ func TestObjectStorage(t *testing.T) {
 		t.Errorf("archived entry %d or its value differs from what was written", written.Index)
 	}
 
-	// A stale object fails the reads of its key only, and stops no replica.
+	// A stale object is never served and stops no replica. The aggregators provide the value again.
 	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
 	_, err := storage.Client.PutObject(t.Context(), storage.Config.Bucket, name, strings.NewReader(first), int64(len(first)), minio.PutObjectOptions{})
 	c.expectNoError(err)
 	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
-	_, errorOutput := c.runWithCode(1, "", "get demo/lost")
-	c.expectContains(errorOutput, "object storage")
+	c.expectItem(reader, "demo/lost", 1, lost)
 	c.waitUntilConsistent(reader, 0)
 	c.expectNoError(c.cluster.CheckExits())
 }

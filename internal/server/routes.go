@@ -168,8 +168,17 @@ func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRe
 		if err != nil {
 			return nil, err
 		}
-		return response, waitForSize(ctx, r.getCheckpointSize, r.store.Size(), r.config.TickInterval)
+		return response, waitForSize(ctx, r.getListableSize, r.store.Size(), r.config.TickInterval)
 	})
+}
+
+// getListableSize returns the size of the checkpoint, against which a listing is verified. Without a
+// cosigning quorum it returns that of the agreed head, because the members may be waiting for these records or values.
+func (r *replica) getListableSize() uint64 {
+	if r.confirmer.getStatus().HasQuorum {
+		return r.getCheckpointSize()
+	}
+	return r.getAgreedHeadSize()
 }
 
 func (r *replica) answerHolder(ctx context.Context, request *protocol.HolderRequest) (*protocol.IndexedEntry, error) {
