@@ -138,7 +138,7 @@ func (r *run) startCluster(ctx context.Context, onUnexpectedExit func(error)) (e
 		AggregatorGroupCount: s.Aggregators.Groups, AggregatorGroupSize: s.Aggregators.Count,
 		Settings: deployment.Settings{
 			Ledger: deployment.Ledger(s.Ledger), Plaintext: !s.TLS,
-			TickInterval: s.Servers.TickInterval, Retention: s.Retention,
+			TickInterval: s.Servers.TickInterval, SignsUnconfirmed: s.Servers.SignsUnconfirmed, Retention: s.Retention,
 		},
 		ProxiesServers: needsProxies(s), OnUnexpectedExit: onUnexpectedExit,
 	})

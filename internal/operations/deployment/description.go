@@ -47,6 +47,8 @@ type Settings struct {
 	Ledger Ledger `yaml:"ledger,omitempty"`
 	// Plaintext is node.Config.Plaintext. It needs loopback hosts.
 	Plaintext bool `yaml:"plaintext,omitempty"`
+	// SignsUnconfirmed sets server.Config.SignsUnconfirmed.
+	SignsUnconfirmed bool `yaml:"signs_unconfirmed,omitempty"`
 	// TickInterval is that of the servers and the edges.
 	TickInterval time.Duration `yaml:"tick_interval,omitempty"`
 	// Retention is how long servers and aggregators keep audited entries and attestations.

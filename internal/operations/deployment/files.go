@@ -161,7 +161,7 @@ func (d *Deployment) buildNodeConfig(n *Node) any {
 	}
 	config := server.Config{
 		Config: shared, SigningKeyFile: signingKeyFileName, Generation: description.Generation, InitialStateFile: initialStateFile,
-		TickInterval: description.TickInterval, Retention: description.Retention, Edges: d.listEndpoints(description.Edges),
+		SignsUnconfirmed: description.SignsUnconfirmed, TickInterval: description.TickInterval, Retention: description.Retention, Edges: d.listEndpoints(description.Edges),
 	}
 	for _, voter := range description.Servers {
 		config.Voters = append(config.Voters, voter.PublicKey)

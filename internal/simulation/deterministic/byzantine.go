@@ -63,7 +63,7 @@ func (b *byzantineAggregator) tick() {
 	w := b.world
 	if update, hasUpdate := b.follower.takeUpdate(); hasUpdate {
 		transactions := b.listReports(&update)
-		if b.forgesEvidence && w.main.getSize() > 1 && w.drawChance(0.1) {
+		if b.forgesEvidence && w.main.checkpoint.Size > 1 && w.drawChance(0.1) {
 			transactions = append(transactions, b.forgeTransaction(update.Tip.OpenEpoch))
 		}
 		w.submitTransactions(b.process, b.reconciler.Reconcile(update.TipHeight, update.FinalHeight, transactions))

@@ -158,7 +158,8 @@ func (c *cluster) findLaggingReplica() string {
 		switch status := r.sequencing.GetStatus(); {
 		case !r.isServing():
 			return r.name + " does not serve: " + status.Refusal
-		case r.cosigning.GetStatus().Checkpoint.Size < c.endSize:
+		case status.Head.Size < c.endSize,
+			r.cosigning.GetStatus().Checkpoint.Size < c.endSize && c.world.plan.retirementSlot == 0: // Nobody cosigns a retired log.
 			return r.name + " has not caught up"
 		case slices.Contains(r.replication.GetStatus().Membership.Voters, r.key) != slices.Contains(c.membership.Voters, r.key):
 			return r.name + " does not have its configured role"

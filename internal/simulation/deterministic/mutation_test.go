@@ -36,7 +36,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		mutants  map[string]mutant
 	}{
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants},
-		{WorkloadFaults, stagingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
+		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })

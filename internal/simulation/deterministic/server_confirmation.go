@@ -30,6 +30,9 @@ func (r *serverReplica) updateCosigning(event func()) {
 }
 
 func (r *serverReplica) sendPush(push cosigning.Push) {
+	if view := (protocol.Checkpoint{TreeHead: push.Proposal.Head, Signature: push.Proposal.Signature}); view.Size == 1 && r.world.identity.VerifyCheckpoint(view) == nil {
+		r.checkConfirmation(view) // Only the first proposal is tested, because a failed verification is not cached.
+	}
 	w, isFinished := r.world, false
 	finish := func(answer *api.CosignResponse) {
 		if !isFinished {

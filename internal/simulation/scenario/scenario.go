@@ -82,6 +82,8 @@ type Servers struct {
 	Edges int `yaml:"edges"`
 	// TickInterval is zero for the server's default.
 	TickInterval time.Duration `yaml:"tick_interval"`
+	// SignsUnconfirmed sets server.Config.SignsUnconfirmed.
+	SignsUnconfirmed bool `yaml:"signs_unconfirmed"`
 	// HavePriority runs the aggregators and the clients below the servers' scheduling priority during the
 	// load. That about halves the slow reads at a boundary (journal/woodvale-tuning.md). It is off by default
 	// because a machine without idle cores would starve the aggregators; turn it on to measure latency.
