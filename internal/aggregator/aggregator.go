@@ -162,7 +162,7 @@ func (a *aggregator) serve() error {
 		func() error { return a.node.Serve(a.ctx) },
 		func() error { return a.relay.Run(a.ctx) },
 		func() error { return a.writes.runLookups(a.ctx) },
-		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followTakeovers, a.followRecords, a.followLog, a.pollPeers, a.runRetention,
+		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followTakeovers, a.followRecords, a.followLog, a.pollPeers, a.runRetention, a.releasePins,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })

@@ -45,6 +45,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.refuseWithoutDiskSpace(a.intake.handleAttest))
 	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.refuseWithoutDiskSpace(a.intake.handleAttestBatch))
 	server.Handle(api.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
+	server.Handle(api.RouteStage, protocol.MaxMessageBytes, inbound.Blocking(a.handleStage))
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))

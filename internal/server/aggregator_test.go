@@ -41,6 +41,7 @@ func (c *testCluster) startAuditNodes() {
 			call.Respond(wire.Encode(protocol.Layout(func(c *wire.Codec) { c.Bool(new(mock.isDiskLow.Load())) })))
 		})
 		server.Handle(api.RouteCosign, protocol.MaxMessageBytes, inbound.BlockingWire(mock.cosign))
+		server.Handle(api.RouteStage, protocol.MaxMessageBytes, inbound.BlockingWire(mock.stageValue))
 		c.genesis.Log.AggregatorGroups[0][index] = server.Endpoint()
 		c.aggregators, servers = append(c.aggregators, mock), append(servers, server)
 	}

@@ -48,7 +48,6 @@ func (r *replica) appendBatches(proposals []replication.Proposal, batches []*seq
 		inputs[index].BeforeUpdate = r.proofs.waitForStateRead
 	}
 	results, err := r.store.SequenceAll(inputs, directory.Commit{Metadata: proposals[len(proposals)-1].Metadata})
-	r.isFetchingValue.Store(false)
 	for index := 0; index < len(batches) && err == nil; index++ {
 		err = r.startResponses(proposals[index].Index, batches[index], &results[index])
 	}
@@ -141,6 +140,6 @@ func (r *replica) DecodeBatch(proposal replication.Proposal) (directory.Batch, e
 func (r *replica) makeStoreBatch(raftIndex uint64, batch *sequencing.Batch) directory.Batch {
 	return directory.Batch{
 		TimestampMillis: batch.TimestampMillis, Writes: batch.Writes, ReadsRoot: batch.ReadsRoot,
-		References: batch.References, FetchValue: r.fetchValue, IgnoresQuota: r.quotaStart.exemptsBatch(raftIndex, batch),
+		References: batch.References, IgnoresQuota: r.quotaStart.exemptsBatch(raftIndex, batch),
 	}
 }

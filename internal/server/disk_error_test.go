@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 )
 
 func TestFullDiskDuringASnapshotStopsTheReplica(t *testing.T) {
@@ -59,7 +61,9 @@ func TestRaftLogErrorDuringAFetchStopsTheReplica(t *testing.T) {
 		return nil
 	})
 	c.start(target)
-	waitUntil(t, "the replica fetches the value", target.running.isFetchingValue.Load)
+	waitUntil(t, "the replica fetches the value", func() bool {
+		return c.setFaults(c.replicas[0], netfault.Faults{BlockedInboundRoutes: []string{routeFetchValue}}) > 0
+	})
 	hasFailed.Store(true)
 	(&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, []byte("value")))
 	if err := c.waitForExit(target); !errors.Is(err, syscall.EIO) {

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"math/bits"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	// maxDownloadBytes bounds what downloads hold besides their blobs: the other values, and lookupBytes for each key.
 	maxDownloadBytes = 256 << 20
 	lookupBytes      = 3 << 10
+	// After missingValueTimeout, the client is better served by a replica that has the value.
+	missingValueTimeout = time.Second
 )
 
 // download is a signed response that is too large to be encoded and sent with its tick.
@@ -108,10 +111,22 @@ func (r *replica) reserveDownloadBytes(ctx context.Context, d *download) (*semap
 	return r.bucketBytes, r.bucketBytes.Acquire(ctx, int64(d.valueBytes))
 }
 
+// waitForValues waits for the large values of d that this replica has applied and is still fetching.
+func (r *replica) waitForValues(d *download) error {
+	ctx, cancel := context.WithTimeout(d.call.Context(), missingValueTimeout)
+	defer cancel()
+	for index := range d.answer.lookups {
+		if lookup := &d.answer.lookups[index]; lookup.BlobBytes > 0 && r.store.GetInventory().WaitForValue(ctx, lookup.Proof.Record.ValueHash) != nil {
+			return protocol.Errorf(protocol.CodeUnavailable, "this replica is still fetching the value of key %q", lookup.Proof.Record.Key)
+		}
+	}
+	return nil
+}
+
 func (r *replica) sendDownload(d *download) {
 	defer r.downloadBytes.Add(-d.heldBytes)
 	answer := d.answer
-	if err := d.call.AdmitResponse(d.valueBytes); err != nil {
+	if err := cmp.Or(r.waitForValues(d), d.call.AdmitResponse(d.valueBytes)); err != nil {
 		d.call.Fail(err)
 		return
 	}

@@ -109,6 +109,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 
 // setConfigurations takes the final configurations from the one that cosigns on. The nodes of others only get reserved capacity.
 func (r *replica) setConfigurations(active []protocol.LogConfiguration, others ...protocol.LogConfiguration) {
+	r.stager.setConfiguration(&active[0])
 	r.node.ReserveCapacity(slices.Concat([]protocol.LogConfiguration{{Servers: *r.edges.Load()}}, active, others)...)
 	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetConfigurations(active) })
 }

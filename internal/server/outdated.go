@@ -43,7 +43,7 @@ func (r *replica) replaceOutdatedStore(ctx context.Context) error {
 	var previous protocol.TreeHead
 	return wait.Repeat(ctx, time.Second, func() error {
 		own, missing := r.store.GetStatus().Head, r.sequencer.getStatus().MissingHead
-		isCatchingUp := own != previous || r.isFetchingValue.Load()
+		isCatchingUp := own != previous
 		if previous = own; missing.Size <= own.Size || isCatchingUp {
 			return nil
 		}

@@ -36,8 +36,6 @@ func (r *replica) findValueProblem() string {
 	switch {
 	case !inventory.IsVerified():
 		return reasonVerifyingValues
-	case r.isFetchingValue.Load():
-		return reasonFetchingValue
 	case inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() && !r.isAbandoned(item, peers) }) > 0:
 		return reasonDamagedValues
 	}

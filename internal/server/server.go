@@ -54,6 +54,7 @@ type replica struct {
 	ledger     *ledgerFollower
 	sequencer  *sequencer
 	confirmer  *confirmer
+	stager     *stager
 	relay      *relay.Relay
 	metrics    *metrics
 	advertiser *edgelist.Advertiser
@@ -90,16 +91,7 @@ type replica struct {
 	// A download holds its size of bucketBytes if it needs the bucket, and otherwise of blobBytes.
 	blobBytes, bucketBytes *semaphore.Weighted
 	pageSlots              map[pageClass]*semaphore.Weighted
-	// pinBytes bounds the values that this replica is sending to the others.
-	pinBytes *semaphore.Weighted
-	// pinSuccessTime is when every replica last stored a value. pinFailures has a pinFailure by node key.
-	pinSuccessTime atomic.Pointer[time.Time]
-	pinFailures    sync.Map
-	// isFetchingValue is true from a call of fetchValue until the store has applied the batch, which includes the value's sync.
-	isFetchingValue atomic.Bool
-	// valueSourceIndex selects the peer that requestValue asks first.
-	valueSourceIndex atomic.Uint32
-	aggregatorDisks  aggregatorDisks
+	aggregatorDisks        aggregatorDisks
 
 	// agreedSize is that of the sequencer's status, for the store, which opens first.
 	agreedSize atomic.Uint64
@@ -124,7 +116,7 @@ func Run(ctx context.Context, config Config) error {
 func newReplica(config Config, drainTimeout time.Duration) *replica {
 	return &replica{
 		config: config, drainTimeout: drainTimeout, reads: queue.New[*readCall](), writes: queue.New[*writeCall](), largeAnswers: queue.New[func()](),
-		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(), pinBytes: semaphore.NewWeighted(protocol.MaxValueBytes),
+		downloads: queue.New[*download](), blobBytes: semaphore.NewWeighted(maxBlobBytes), pageSlots: newPageSlots(),
 		firstChecks: make(signatureStage, maxQueuedChecks), secondChecks: make(signatureStage, maxQueuedChecks), proofs: completedProofs,
 		bucketBytes: semaphore.NewWeighted(maxBlobBytes),
 	}
@@ -184,7 +176,7 @@ func (r *replica) open(ctx context.Context) error {
 		return err
 	}
 	r.ledger, r.sequencer = newLedgerFollower(r, client, configurations), newSequencer(r, configuration)
-	r.confirmer, r.advertiser = newConfirmer(r), edgelist.NewAdvertiser(r.node.PublicServer)
+	r.confirmer, r.stager, r.advertiser = newConfirmer(r), newStager(r), edgelist.NewAdvertiser(r.node.PublicServer)
 	if err := r.setEdges(r.config.Edges); err != nil {
 		return node.ConfigError{Err: err}
 	}
@@ -250,7 +242,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.repairValues, r.replaceOutdatedStore, r.expirePins, r.pollAggregatorDisks,
+		r.repairValues, r.replaceOutdatedStore, r.stager.releasePins, r.pollAggregatorDisks,
 	) {
 		group.Go(func() error {
 			if err := task(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {

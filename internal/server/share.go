@@ -111,7 +111,7 @@ func (r *replica) countEarlyChecks(call *writeCall) int {
 	return 1
 }
 
-// Beside light clients, a large request is submitted in parts, each once the previous one is signed.
+// A large request is submitted in parts, each once the previous one is signed. They are smaller beside light clients.
 const (
 	maxPartCount = 64
 	// minPartWrites applies while writes wait for their share, and idlePartWrites otherwise. A KiB counts as a write.
@@ -122,7 +122,7 @@ const (
 func (r *replica) getPartCost() int {
 	switch {
 	case !r.sequencer.getStatus().HasLightClients:
-		return math.MaxInt
+		return sequencing.GetWriteCost(sequencing.MaxSubmissionWrites, sequencing.MaxSubmissionBytes)
 	case r.writeShares.IsEmpty():
 		return max(r.shares.GetTickCost(), sequencing.GetWriteCost(idlePartWrites, 0))
 	}

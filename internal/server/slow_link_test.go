@@ -1,7 +1,6 @@
 package server
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -9,13 +8,12 @@ import (
 	"slices"
 	"strconv"
 	"testing"
-	"time"
 
 	"golang.org/x/time/rate"
 
-	"github.com/tallyrod/tallyrod/internal/server/replication"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/staging"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -81,8 +79,7 @@ func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
 	})), &request))
 	results := make(chan error, 2)
 	go func() {
-		_, err := fetcher.running.callPeer(c.replicas[0].key, routeFetchValue, wire.Encode(&write.Write), sequencing.GetRequestTimeout(protocol.MaxValueBytes))
-		results <- err
+		results <- fetcher.running.callValueSource(t.Context(), makePeerEndpoint(c.replicas[0].key), routeFetchValue, &write.Write, new(protocol.EntriesResponse))
 	}()
 	go func() {
 		page, err := fetcher.running.fetchHistory(t.Context(), c.replicas[1].key, &request)
@@ -99,16 +96,29 @@ func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
 	testutil.WaitUntil(t, 2*testTimeout, "the snapshot is loaded", func() bool { return importer.running.store.Size() > index })
 }
 
-func TestLongLargeValueIsPinnedOverASlowLink(t *testing.T) {
+func TestLongLargeWriteOverSlowLinksStopsNoOtherCall(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
-	limitPeerLinks(t, c.replicas[0], 850_000) // The value takes 20 s, and its request timeout is 18 s.
+	for _, target := range c.replicas {
+		limitPeerLinks(t, target, 750_000) // The value takes 22 s, and its request timeout is 18 s.
+	}
 	c.start(c.replicas...)
 	c.waitUntilServing(c.replicas...)
-	write := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes))
-	_, err := c.replicas[0].running.pinOnReplica(c.replicas[1].key, &write, wire.Encode(&write))
-	testutil.RequireNoError(t, err)
+	leader, followers := c.findLeader()
+	c.stop(followers[1])
+	write, written := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
+	go func() {
+		_, err := followers[0].client.Call(t.Context(), protocol.RouteWrite, wire.Encode(&protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}))
+		written <- err
+	}()
+	client := &session{cluster: c}
+	for version := uint64(1); len(written) == 0; version++ {
+		_, err := client.write(followers[0], c.makeOwnerWrite("other", version, []byte("small")))
+		testutil.RequireNoError(t, err)
+	}
+	testutil.RequireNoError(t, <-written)
+	client.requireValue(leader, "key", write.Value)
 }
 
 // See journal/bug-slow-copy-outlives-its-pin.md.
@@ -117,9 +127,6 @@ func TestLongPinsLastUntilTheSlowestCopyEnds(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	origin, first, last := c.replicas[0], c.replicas[1], c.replicas[2]
-	if replication.CompareKeys(first.key, last.key) > 0 {
-		first, last = last, first
-	}
 	origin.config.Peers = slices.Clone(origin.config.Peers)
 	for index, peer := range origin.config.Peers {
 		if peer.PublicKey == last.key {
@@ -128,31 +135,29 @@ func TestLongPinsLastUntilTheSlowestCopyEnds(t *testing.T) {
 	}
 	c.start(c.replicas...)
 	c.waitUntilServing(c.replicas...)
-	var pin directory.Pin
-	write, pinned := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
+	c.blockInboundRoutes([]*testReplica{first}, api.RouteStage) // The majority needs the slow copy.
+	var certificate *api.Certificate
+	write, staged := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
 	go func() {
 		var err error
-		pin.ExpirySize, err = origin.running.pinValue(&write)
-		pinned <- err
+		certificate, err = origin.running.stager.stageValue(&write)
+		staged <- err
 	}()
 	waitUntil(t, "the first copy is stored", func() bool {
-		_, err := os.Stat(first.running.getPath("directory/blobs/" + write.Write.ValueHash.String()))
+		_, err := os.Stat(getBlobPath(origin, write.Value))
 		return err == nil
 	})
-	time.Sleep(3 * time.Second) // The pin takes its expiry from the log's size after the blob's sync.
-	for version := uint64(1); version <= 20; version++ {
+	for version := uint64(1); version <= 40; version++ {
 		writes := make([]protocol.WriteWithValue, 128)
 		for index := range writes {
 			writes[index] = c.makeOwnerWrite(strconv.Itoa(index), version, []byte("value"))
 		}
 		retryTimeouts(c, func() ([]protocol.WriteResult, error) { return (&session{cluster: c}).write(first, writes...) })
 	}
-	err := <-pinned
-	if err == nil && !pin.IsUsableAt(origin.running.store.Size()) {
-		err = errors.New("the first pin has less than half of its lifetime left after the last copy")
-	}
-	testutil.RequireNoError(t, err)
-	if failure, exists := origin.running.pinFailures.Load(first.key); exists {
-		t.Errorf("the reference does not count the first copy: %v", failure.(pinFailure).err)
+	testutil.RequireNoError(t, <-staged)
+	testutil.RequireNoError(t, certificate.Verify(c.aggregators[0].cosigners, &write.Write, origin.running.store.Size()+staging.MinLifetime/2))
+	for _, holder := range []*testReplica{origin, last} {
+		_, err := holder.running.store.ReadBlob(&write.Write)
+		testutil.RequireNoError(t, err)
 	}
 }

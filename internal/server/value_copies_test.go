@@ -3,7 +3,6 @@ package server
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,33 +14,35 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// A peer cannot provide a value that it has moved to an unavailable bucket. See journal/bug-missed-value-blocks-a-voter.md.
-func TestReturningVoterServesWithoutFetchingAMissedValue(t *testing.T) {
+// A peer cannot provide a value that it has moved to an unavailable bucket.
+func TestReturningVoterCompletesAMajorityWithoutAMissedValue(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	client, holders, stopped, value := &session{cluster: c}, c.replicas[:2], c.replicas[2], bytes.Repeat([]byte("value"), 120_000)
 	c.stop(stopped)
 	client.requireWrite(holders[0], c.makeOwnerWrite("key", 1, value))
-	for _, target := range holders {
-		c.setFaults(target, netfault.Faults{BlockedInboundRoutes: []string{routeFetchValue}})
-	}
+	c.blockInboundRoutes(holders, routeFetchValue)
 	c.start(stopped)
 	c.waitUntilServing(stopped)
 	c.stop(holders[0])
+	client.requireWrite(stopped, c.makeOwnerWrite("other", 1, []byte("small")))
+	client.requireValue(stopped, "other", []byte("small"))
+	client.requireValue(holders[1], "key", value)
+	c.blockInboundRoutes(holders[1:])
 	client.requireValue(stopped, "key", value)
 }
 
 // failingFetchFilter fails the requests for a value for at least 4 s, and counts those for a snapshot.
 type failingFetchFilter struct {
 	node.TrafficFilter
-	fetchCount, snapshotCount *atomic.Int32
+	firstFetchTime *atomic.Pointer[time.Time]
+	snapshotCount  *atomic.Int32
 }
 
 func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string) error {
-	const peerCount = 2
 	switch route {
 	case routeFetchValue:
-		if f.fetchCount.Add(1) <= int32(peerCount*4*time.Second/fetchRetryDelay) {
+		if f.firstFetchTime.CompareAndSwap(nil, new(time.Now())); time.Since(*f.firstFetchTime.Load()) < 4*time.Second {
 			return errors.New("injected connection failure")
 		}
 	case cluster.RouteSnapshot:
@@ -57,13 +58,8 @@ func (c *testCluster) restoreDiskWithoutValue(t *testing.T, restored *testReplic
 	restore := c.backUpDisks(restored)
 	c.start(restored)
 	c.waitUntilServing(c.replicas...)
-	key, writeCount := "", 0
-	waitUntil(t, "a value bypasses the Raft log", func() bool {
-		key, writeCount = fmt.Sprint("key-", writeCount), writeCount+1
-		origin.running.pinFailures.Clear()
-		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
-		return !isInRaftLog(t, origin, makeLargeValue(key)) && !isInRaftLog(t, c.replicas[1], makeLargeValue(key))
-	})
+	const key = "large"
+	client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
 	c.largestView.Store(new(origin.running.confirmer.getCheckpoint()))
 	c.stop(restored)
 	restore()
@@ -75,12 +71,13 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	c := startCluster(t, 3, 0)
 	client, restored := &session{cluster: c}, c.replicas[2]
 	key := c.restoreDiskWithoutValue(t, restored)
-	var fetchCount, snapshotCount atomic.Int32
+	var firstFetchTime atomic.Pointer[time.Time]
+	var snapshotCount atomic.Int32
 	restored.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
-		return failingFetchFilter{netfault.NewFilter(n), &fetchCount, &snapshotCount}
+		return failingFetchFilter{netfault.NewFilter(n), &firstFetchTime, &snapshotCount}
 	})
 	c.start(restored)
-	waitUntil(t, "the replica reports lacks_values during a fetch", func() bool { return fetchCount.Load() > 0 && c.getStatus(restored).LacksValues })
+	waitUntil(t, "the replica reports lacks_values during a fetch", func() bool { return firstFetchTime.Load() != nil && c.getStatus(restored).LacksValues })
 	c.waitUntilServing(restored)
 	client.requireValue(restored, key, makeLargeValue(key))
 	if count := snapshotCount.Load(); count > 0 {
@@ -97,12 +94,12 @@ func TestRestoredVoterServesWhileAValueIsUnavailable(t *testing.T) {
 	c.blockInboundRoutes(c.replicas[:2], routeFetchValue)
 	c.start(restored)
 	err := errors.New("the voter does not serve within 5 s while one value is unavailable")
-	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(fetchRetryDelay) {
+	for deadline := time.Now().Add(5 * time.Second); err != nil && time.Now().Before(deadline); time.Sleep(250 * time.Millisecond) {
 		if c.getStatus(restored).Reason == "" {
 			err = nil
 		}
 	}
-	testutil.ExpectFailure(t, err)
+	testutil.RequireNoError(t, err)
 	c.blockInboundRoutes(c.replicas[:2])
 	c.waitUntilServing(restored)
 	(&session{cluster: c}).requireValue(restored, key, makeLargeValue(key))

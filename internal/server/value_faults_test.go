@@ -7,14 +7,12 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
-	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -43,26 +41,6 @@ func TestRefusedLargeValueIsNotStored(t *testing.T) {
 		if _, err := os.Stat(getBlobPath(target, value)); !errors.Is(err, fs.ErrNotExist) {
 			t.Errorf("%s has the refused value; error %v", target.config.DataDirectory, err)
 		}
-	}
-}
-
-func TestFailedPeerIsNotAskedForEveryValue(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	fetcher, client, write := c.replicas[0], &session{cluster: c}, c.makeOwnerWrite("key", 1, makeLargeValue("value"))
-	client.requireWrite(fetcher, write)
-	for _, target := range c.replicas {
-		client.requireValue(target, "key", write.Value)
-	}
-	failed := slices.MinFunc(c.replicas[1:], func(a, b *testReplica) int { return replication.CompareKeys(a.key, b.key) })
-	faults := netfault.Faults{BlockedInboundRoutes: []string{routeFetchValue}}
-	c.setFaults(failed, faults)
-	for range 10 {
-		_, err := fetcher.running.fetchValue(&write.Write)
-		testutil.RequireNoError(t, err)
-	}
-	if requestCount := c.setFaults(failed, faults); requestCount != 1 {
-		t.Errorf("the failed peer got %d of 10 requests; expected 1", requestCount)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -35,25 +36,20 @@ func isInRaftLog(t *testing.T, target *testReplica, value []byte) bool {
 	return false
 }
 
-func TestLargeValueBypassesRaftOnlyIfEveryReplicaStoresIt(t *testing.T) {
+func TestLargeValueNeverGoesThroughRaft(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 1)
-	client, origin := &session{cluster: c}, c.replicas[0]
-	writeCount := 0
-	writeValue := func() (isInline bool) {
-		writeCount++
-		key := fmt.Sprint("key-", writeCount)
-		origin.running.pinFailures.Clear()
+	client := &session{cluster: c}
+	for index, origin := range []*testReplica{c.replicas[0], c.replicas[0], c.replicas[3]} {
+		key := fmt.Sprint("key-", index)
 		client.requireWrite(origin, c.makeOwnerWrite(key, 1, makeLargeValue(key)))
 		for _, target := range c.replicas {
-			client.requireValue(target, key, makeLargeValue(key))
+			if client.requireValue(target, key, makeLargeValue(key)); isInRaftLog(t, target, makeLargeValue(key)) {
+				t.Errorf("the value of %s is in the Raft log of %s", key, target.config.DataDirectory)
+			}
 		}
-		return isInRaftLog(t, c.replicas[0], makeLargeValue(key)) || isInRaftLog(t, c.replicas[1], makeLargeValue(key))
-	}
-	// A replica of a busy machine may answer too late.
-	waitUntil(t, "a value bypasses the Raft log", func() bool { return !writeValue() })
-	if c.setFaults(c.replicas[3], netfault.Faults{BlockedInboundRoutes: []string{routePinValue}}); !writeValue() {
-		t.Error("a value that one replica has not stored is not in the Raft log")
+		c.setFaults(c.replicas[2], netfault.Faults{BlockedInboundRoutes: []string{api.RouteStage}})
+		c.aggregators[0].isDown.Store(true)
 	}
 }
 

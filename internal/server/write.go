@@ -5,13 +5,22 @@ import (
 	"errors"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/valueref"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+// maxRequestUploads of the large values of one request are staged at a time.
+const maxRequestUploads = 16
+
+var errDirectoryChanged = errors.New("the directory has changed since the request arrived; send it again")
 
 // writeCall is an admitted write request.
 type writeCall struct {
@@ -25,8 +34,8 @@ type writeCall struct {
 	wasUnapplied bool
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
-	// omittedValues lists the writes that were submitted without their value.
-	omittedValues []int
+	// omittedValues has, by index, why a write was submitted with neither its large value nor a certificate.
+	omittedValues map[int]error
 	// cost is what the call holds of maxPendingWriteBytes.
 	cost int64
 	// The latest submission has the writes from partBegin up to partEnd, which cost about partCost at most.
@@ -95,13 +104,42 @@ func (r *replica) startPart(call *writeCall) {
 // submitPart submits the next part of call, after the transfer of its large values.
 func (r *replica) submitPart(call *writeCall) {
 	requests, content := requestGroup{writes: []*writeCall{call}}, &sequencing.Submission{Writes: r.appendValidWrites(nil, call)}
-	r.replaceLargeValues(content)
+	r.replaceLargeValues(call, content)
 	if err := r.ledger.checkRetirement(true); err != nil {
 		r.failRequests(&requests, err)
 		return
 	}
 	r.submit(requests, content)
 	r.node.FlushPeers()
+}
+
+// replaceLargeValues replaces each large value of content, which is the current part of call, with its certificate.
+// A write that gets none is submitted all the same, because only the committed order decides between a receipt and a refusal.
+func (r *replica) replaceLargeValues(call *writeCall, content *sequencing.Submission) {
+	var indexes []int // in the request, of each write of content
+	for index := call.partBegin; index < call.partEnd; index++ {
+		if call.results[index].Refusal == nil {
+			indexes = append(indexes, index)
+		}
+	}
+	certificates, errs := make([]*api.Certificate, len(indexes)), make([]error, len(indexes))
+	var uploads errgroup.Group
+	uploads.SetLimit(maxRequestUploads)
+	for position, index := range indexes {
+		if next := &call.request.Writes[index]; isLargeValue(*next) {
+			content.Writes[position].Value, errs[position] = nil, errDirectoryChanged
+			if r.isAuthorized(&next.Write) && r.canFollow(call.request.Writes[:index], *next) {
+				uploads.Go(func() error { certificates[position], errs[position] = r.stager.stageValue(next); return nil })
+			}
+		}
+	}
+	_ = uploads.Wait() // errs has the errors.
+	call.omittedValues = map[int]error{}
+	for position, certificate := range certificates {
+		if call.omittedValues[indexes[position]] = errs[position]; certificate != nil {
+			content.References = append(content.References, valueref.MakeReference(position, certificate))
+		}
+	}
 }
 
 // submitWriteCalls makes as few submissions of calls as their limits allow.
@@ -135,10 +173,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 		if call.results[index].Refusal = r.checkAggregatorSpace(&next); call.results[index].Refusal != nil {
 			continue
 		}
-		// Only the committed order decides, but a large value need not be replicated to be refused, and every replica would keep it.
-		if isLargeValue(next) && (!r.isAuthorized(&next.Write) || !r.canFollow(call.request.Writes[:index], next)) {
-			next.Value, call.omittedValues = nil, append(call.omittedValues, index)
-		} else if isLargeValue(next) {
+		if isLargeValue(next) {
 			if call.results[index].Refusal = next.CheckValue(); call.results[index].Refusal != nil {
 				continue
 			}
@@ -180,8 +215,8 @@ func (w *writeCall) takeResults(store *directory.Store, results []directory.Writ
 			continue
 		}
 		w.results[index], results = results[0], results[1:]
-		if slices.Contains(w.omittedValues, index) && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
-			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "the directory has changed since the request arrived; send it again")
+		if cause := w.omittedValues[index]; cause != nil && protocol.HasCode(w.results[index].Refusal, protocol.CodeInvalid) {
+			w.results[index].Refusal = protocol.Errorf(protocol.CodeUnavailable, "%v", cause)
 			if err := store.CheckNextWrite(&w.request.Writes[index]); protocol.HasCode(err, protocol.CodeTooLarge) || protocol.HasCode(err, protocol.CodeInvalid) {
 				w.results[index].Refusal = err
 			}

@@ -19,6 +19,9 @@ func (e earlySigning) isAllowed() bool { return e.hasEvidence || (e.isConfigured
 // SetSignsUnconfirmed takes the provider's choice to sign without waiting for the aggregators. It ends with the log's retirement.
 func (c *Core[Held]) SetSignsUnconfirmed(isEnabled bool) { c.early.isConfigured = isEnabled }
 
+// SignsUnconfirmed reports whether the replica serves without a quorum of aggregators.
+func (c *Core[Held]) SignsUnconfirmed() bool { return c.early.isAllowed() }
+
 // SetLedger takes the audit of this log at the ledger's tip and in its final block.
 func (c *Core[Held]) SetLedger(tip, final *contract.LogState) {
 	c.early.hasEvidence, c.early.isRetired = c.early.hasEvidence || final.ConvictionCount > 0, tip.Retired

@@ -27,7 +27,7 @@ func TestEachFailedOperationOnABlobFailsTheStore(t *testing.T) {
 		f.store = openStore(t, options)
 		isFailing.Store(true)
 		write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
-		_, err := f.store.PinValue(&write)
+		_, err := f.store.StageValue(makeStageRequest(write, testExpiryIndex))
 		for index, err := range []error{err, f.store.GetFailure(), f.store.Sync()} {
 			if !errors.Is(err, syscall.EIO) {
 				t.Errorf("operation kind %d: call %d returned %v; expected EIO", kind, index, err)

@@ -12,9 +12,9 @@ func (s *Store) RunIfBlobIsSaved(hash protocol.Hash, savedSize uint64, action fu
 		return err
 	}
 	return s.runWriter(func(*dataset) error {
-		s.runningPins.mutex.Lock()
-		defer s.runningPins.mutex.Unlock()
-		if isUnsaved, err := s.isBlobUnsaved(hash, savedSize); isUnsaved || err != nil || s.isStaging || s.runningPins.counts[hash] > 0 {
+		s.pins.mutex.Lock()
+		defer s.pins.mutex.Unlock()
+		if isUnsaved, err := s.isBlobUnsaved(hash, savedSize); isUnsaved || err != nil || s.isStaging || s.pins.inventory.HasPin(hash) {
 			return err
 		}
 		return action()
@@ -22,13 +22,6 @@ func (s *Store) RunIfBlobIsSaved(hash protocol.Hash, savedSize uint64, action fu
 }
 
 func (s *Store) isBlobUnsaved(hash protocol.Hash, savedSize uint64) (isUnsaved bool, err error) {
-	err = s.scanPins(hash, func(key, _ []byte) error {
-		isUnsaved = isUnsaved || !s.hasPinEnded(key, s.Size())
-		return nil
-	})
-	if isUnsaved || err != nil {
-		return isUnsaved, err
-	}
 	err = s.scanBlobReferences(s.current.Load(), hash[:], func(_ blobReference, position links) error {
 		isUnsaved = isUnsaved || max(position.entry, 1) > savedSize
 		return nil

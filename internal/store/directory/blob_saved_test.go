@@ -12,13 +12,13 @@ func TestBlobIsSavedOnlyOnceAllItsWritesAre(t *testing.T) {
 	expectSaved := func(savedSize uint64, expected bool) {
 		t.Helper()
 		isSaved := false
+		testutil.RequireNoError(t, f.store.ReleasePins(f.store.Size()))
 		testutil.RequireNoError(t, f.store.RunIfBlobIsSaved(write.Write.ValueHash, savedSize, func() error { isSaved = true; return nil }))
 		if isSaved != expected {
 			t.Errorf("at saved size %d of %d, the blob is saved: %t; expected %t", savedSize, f.store.Size(), isSaved, expected)
 		}
 	}
-	_, err := f.store.PinValue(&write)
-	testutil.RequireNoError(t, err)
+	requireStaging(t, f.store, makeStageRequest(write, testExpiryIndex), true)
 	index := f.store.Size()
 	expectSaved(index, false)
 	f.sequence(write)

@@ -34,10 +34,11 @@ func (f *fixture) makeBatchesWithRefusals() []Batch {
 	valid, wrongValue := f.makeWrite("acme/0", []byte("valid")), f.makeWrite("acme/wrong", []byte("signed"))
 	wrongValue.Value = []byte("other")
 	expired, revoked := f.makeWrite("acme/expired", f.drawBytes(MaxInlineValueBytes+1)), f.makeWrite("acme/revoked", nil)
+	testutil.RequireNoError(f.t, f.store.blobs.Put(expired.Write.ValueHash, expired.Value))
 	batches := []Batch{
 		{},
 		{Writes: []protocol.WriteWithValue{valid, valid, wrongValue}, ReadsRoot: protocol.Hash{1}},
-		makeReferencingBatch(expired, 1, func(*protocol.Write) ([]byte, error) { return expired.Value, nil }),
+		makeReferencingBatch(expired, 1),
 		{Writes: []protocol.WriteWithValue{f.rotatePublisher(), revoked, f.makeWrite(QuotaKey, fmt.Append(nil, f.store.GetStatus().StoredBytes+2000))}},
 		{Writes: []protocol.WriteWithValue{f.makeWrite("acme/small", nil), f.makeWrite("acme/large", f.drawBytes(3*MaxInlineValueBytes))}},
 	}
@@ -58,7 +59,7 @@ func TestSnapshotMustHaveTheResultsOfItsUnagreedBatches(t *testing.T) {
 		"repeated batch": func(batches []Batch) []Batch { return append(batches, batches[4]) },
 		"expired reference": func(batches []Batch) []Batch {
 			batches[2].References = slices.Clone(batches[2].References)
-			batches[2].References[0].ExpirySize = pinEntries
+			batches[2].References[0].ExpirySize = testExpiryIndex
 			return batches
 		},
 	} {

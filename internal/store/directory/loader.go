@@ -17,7 +17,7 @@ import (
 // its records to AddRecords, choose a later audited checkpoint, pass the entries
 // from the noted size up to that checkpoint to AddEntries, and call Finish.
 type Loader struct {
-	staging *staging
+	staging *pendingDataset
 	// versions holds each key's highest version; its hashes are unused.
 	versions *trie.Trie
 }

@@ -65,14 +65,13 @@ func TestPinEndsWhenItsVersionIsTaken(t *testing.T) {
 	f := newFixture(t, 1)
 	value := f.drawBytes(MaxInlineValueBytes + 1)
 	writes := []protocol.WriteWithValue{f.makeWrite("acme/first", value), f.makeWrite("acme/second", value)}
-	for index := range writes {
-		_, err := f.store.PinValue(&writes[index])
-		testutil.RequireNoError(t, err)
+	for _, write := range writes {
+		requireStaging(t, f.store, makeStageRequest(write, testExpiryIndex), true)
 	}
 	for index, write := range writes {
 		f.sequence(write)
 		f.sequence(f.makeWrite(write.Write.Key, []byte("small")))
-		testutil.RequireNoError(t, errors.Join(f.store.DeleteExpiredPins(), f.store.Prune(f.store.Size())))
+		testutil.RequireNoError(t, errors.Join(f.store.ReleasePins(f.store.Size()), f.store.Prune(f.store.Size())))
 		if _, err := f.store.blobs.Get(write.Write.ValueHash); (err == nil) != (index == 0) {
 			t.Errorf("after %d of 2 writes of a value are superseded and pruned, reading it returns error %v", index+1, err)
 		}
@@ -83,28 +82,16 @@ func TestPinEndsWhenItsVersionIsTaken(t *testing.T) {
 func TestPinEndsAfterTheQuotaRefusesItsWrite(t *testing.T) {
 	f := newFixture(t, 1)
 	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
-	pin, err := f.store.PinValue(&write)
-	testutil.RequireNoError(t, err)
+	requireStaging(t, f.store, makeStageRequest(write, testExpiryIndex), true)
 	f.sequence(f.makeWrite(QuotaKey, []byte("20 KiB")))
-	result, err := f.store.Sequence(makeReferencingBatch(write, pin.ExpirySize, failFetch), Commit{})
-	testutil.RequireNoError(t, errors.Join(err, f.store.DeleteExpiredPins(), f.store.Prune(f.store.Size())))
+	result, err := f.store.Sequence(makeReferencingBatch(write, testExpiryIndex), Commit{})
+	testutil.RequireNoError(t, errors.Join(err, f.store.ReleasePins(f.store.Size()), f.store.Prune(f.store.Size())))
 	requireCode(t, result.Results[0].Refusal, protocol.CodeTooLarge)
-	_, err = f.store.blobs.Get(pin.ValueHash)
+	_, err = f.store.blobs.Get(write.Write.ValueHash)
 	testutil.RequireNoError(t, err)
-	_, err = f.store.SequenceAll(make([]Batch, minPinEntries), Commit{})
-	testutil.RequireNoError(t, errors.Join(err, f.store.DeleteExpiredPins()))
-	if _, err := f.store.blobs.Get(pin.ValueHash); err == nil || f.store.HasPins() {
+	_, err = f.store.SequenceAll(make([]Batch, testExpiryIndex), Commit{})
+	testutil.RequireNoError(t, errors.Join(err, f.store.ReleasePins(f.store.Size())))
+	if _, err := f.store.blobs.Get(write.Write.ValueHash); err == nil || f.store.GetStagedBytes() > 0 {
 		t.Error("the store keeps the refused value")
-	}
-}
-
-func TestPinLifetimeFollowsTheGrowthOfTheLog(t *testing.T) {
-	f := newFixture(t, 1)
-	write := f.makeWrite("acme/large", f.drawBytes(MaxInlineValueBytes+1))
-	for _, step := range []struct{ entryCount, expected uint64 }{{0, minPinEntries}, {1000, 60_000}, {0, 54_000}, {100_000, pinEntries}} {
-		f.store.AdaptPinLifetime(step.entryCount)
-		if pin, err := f.store.PinValue(&write); err != nil || pin.ExpirySize != f.store.Size()+step.expected {
-			t.Errorf("%+v: the pin lasts for %d entries, and the error is %v", step, pin.ExpirySize-f.store.Size(), err)
-		}
 	}
 }

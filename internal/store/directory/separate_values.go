@@ -74,7 +74,7 @@ func (s *Store) copySeparateValues(path string) (err error) {
 		return fmt.Errorf("stored data belongs to log %s; expected log %s", stored.logID, s.options.Log.ID)
 	}
 	target := s.current.Load()
-	output := &staging{store: s, changes: s.database.newBulkBatch()}
+	output := &pendingDataset{store: s, changes: s.database.newBulkBatch()}
 	copyValue := func(record *storedRecord) error {
 		keyHash, late := protocol.HashKey(record.write.Key), lateValue{valueHash: record.write.ValueHash, value: record.value}
 		leaf := target.trie.Find(&keyHash)

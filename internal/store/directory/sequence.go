@@ -19,8 +19,6 @@ type Batch struct {
 	ReadsRoot       protocol.Hash
 	// References are for Writes with an empty Value.
 	References []valueref.Reference
-	// FetchValue returns a referenced value that the store has not pinned, or CodePruned for one that no replica retains.
-	FetchValue func(*protocol.Write) ([]byte, error)
 	// IgnoresQuota selects the rule of the first release.
 	IgnoresQuota bool
 	// BeforeUpdate, if set, runs once the writes are checked and before reads can see any of them. Its error fails the batch.
@@ -124,11 +122,6 @@ func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *prep
 	}
 	if result.Refusal = refusal; refusal != nil {
 		return nil //nolint:nilerr // A refusal is a result, not a fault.
-	}
-	if prepared.reference != nil {
-		if err := a.store.ensureBlob(&record.Write, batch.FetchValue); err != nil {
-			return err
-		}
 	}
 	result.Index, result.Entry = a.getNextIndex(), protocol.Entry{TimestampMillis: batch.TimestampMillis, Write: &record.Write}
 	return a.stageWrite(&result.Entry, nil, prepared, record.Value)

@@ -293,7 +293,7 @@ func (s *Store) Import(source io.Reader, audit *Audit) error {
 }
 
 // importFrames stages the frames up to the checksum, and passes each to link unless that is nil.
-func (t *staging) importFrames(reader *frameReader, link *linkVerifier) error {
+func (t *pendingDataset) importFrames(reader *frameReader, link *linkVerifier) error {
 	for {
 		frameType, key, value, err := reader.readFrame()
 		if err == nil && link != nil {

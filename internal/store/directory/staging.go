@@ -8,8 +8,8 @@ import (
 // stagingBatchBytes is the size at which a staging commits its batch.
 const stagingBatchBytes = 16 << 20
 
-// staging fills the keyspace of the next dataset. The store serves its current one meanwhile.
-type staging struct {
+// pendingDataset fills the keyspace of the next dataset. The store serves its current one meanwhile.
+type pendingDataset struct {
 	store    *Store
 	keyspace keyspace
 	changes  *batch
@@ -20,8 +20,8 @@ type staging struct {
 	isEnded  bool
 }
 
-func (s *Store) beginStaging() (*staging, error) {
-	next := &staging{store: s, changes: s.database.newBulkBatch()}
+func (s *Store) beginStaging() (*pendingDataset, error) {
+	next := &pendingDataset{store: s, changes: s.database.newBulkBatch()}
 	return next, s.runWriter(func(current *dataset) error {
 		if s.isStaging {
 			return errors.New("another Loader or Import is running")
@@ -36,7 +36,7 @@ func (s *Store) beginStaging() (*staging, error) {
 }
 
 // flush commits the batch if it has at least minimumBytes.
-func (t *staging) flush(minimumBytes int) error {
+func (t *pendingDataset) flush(minimumBytes int) error {
 	if t.isEnded {
 		return errors.New("the load has ended")
 	}
@@ -52,7 +52,7 @@ func (t *staging) flush(minimumBytes int) error {
 }
 
 // finish verifies the staged data against next, and replaces the store's content with it.
-func (t *staging) finish(next state, metadata []byte) error {
+func (t *pendingDataset) finish(next state, metadata []byte) error {
 	next.keyspace, next.logKeyspace, next.recordsSize = t.keyspace, t.keyspace, next.Head.Size
 	if err := errors.Join(next.setMetadata(metadata), t.store.checkState(&next), t.flush(0)); err != nil {
 		return err
@@ -82,7 +82,7 @@ func (t *staging) finish(next state, metadata []byte) error {
 }
 
 // end deletes the staged data unless finish activated it. It is idempotent.
-func (t *staging) end() {
+func (t *pendingDataset) end() {
 	if t.isEnded {
 		return
 	}

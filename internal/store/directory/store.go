@@ -44,8 +44,6 @@ type Options struct {
 	BeforeConversion func() error
 	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches and AnswerRecordsAt.
 	GetAgreedSize func() uint64
-	// maxPinnedBytes replaces the constant in tests.
-	maxPinnedBytes uint64
 
 	// logFileBytes and minStepBytes default to the constants of the same names.
 	logFileBytes, minStepBytes uint64
@@ -86,14 +84,10 @@ type Store struct {
 	database *database
 	blobs    values.BlobStore
 	// files is the local part of blobs.
-	files       *values.Files
-	inventory   *values.Inventory
-	current     atomic.Pointer[dataset]
-	runningPins runningPins
-	// pinnedBytes counts the values of the pins that the last deletePins kept, and of all later ones.
-	pinnedBytes atomic.Uint64
-	// pinLifetime is the number of entries for which a new pin lasts, unless that is below minPinEntries.
-	pinLifetime atomic.Uint64
+	files     *values.Files
+	inventory *values.Inventory
+	current   atomic.Pointer[dataset]
+	pins      pinSet
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex
@@ -115,13 +109,12 @@ func Open(options Options) (*Store, error) {
 	if options.CacheBytes == 0 && !options.MayLackValues {
 		options.CacheBytes = DefaultCacheBytes
 	}
-	options.maxPinnedBytes = cmp.Or(options.maxPinnedBytes, maxPinnedBytes)
 	options.logFileBytes, options.minStepBytes = cmp.Or(options.logFileBytes, logFileBytes), cmp.Or(options.minStepBytes, minStepBytes)
 	database, err := openDatabase(options.Path, &options, logCacheBytes)
 	if err != nil {
 		return nil, err
 	}
-	store := &Store{options: options, database: database, inventory: values.NewInventory(), runningPins: runningPins{counts: map[protocol.Hash]int{}}}
+	store := &Store{options: options, database: database, inventory: values.NewInventory()}
 	if err := store.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open directory store %q: %w", options.Path, err), database.close())
 	}
@@ -130,6 +123,9 @@ func Open(options Options) (*Store, error) {
 
 func (s *Store) load() error {
 	if err := s.openBlobs(); err != nil {
+		return err
+	}
+	if err := s.loadPins(); err != nil {
 		return err
 	}
 	var stored state
