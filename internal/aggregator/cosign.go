@@ -122,11 +122,12 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 	if call.IsFromRegisteredNode() {
 		limit = maxCosignWaiters
 	}
-	if request.Page != nil && a.isServerKey(call.GetRegisteredKey()) {
+	switch isServer := a.isServerKey(call.GetRegisteredKey()); {
+	case request.Page != nil && isServer:
 		a.pushPage(request.Start, request.Page)
-	} else if request.Page != nil { // Without TLS, or behind a proxy that terminates it, the server is anonymous too.
+	case request.Page != nil: // Without TLS, or behind a proxy that terminates it, the server is anonymous too.
 		a.log.follower.PushAnonymous(request.Start, request.Page)
-	} else if request.MinimumSize == 0 && a.isServerKey(call.GetRegisteredKey()) {
+	case request.MinimumSize == 0 && isServer:
 		a.log.follower.ExpectPush()
 	}
 	held := &a.cosignWaiters

@@ -50,7 +50,7 @@ func (g greedyWriter) run() (result greedyResult) {
 		sentBytes = min(total.byteCount, sentBytes+g.capacity.byteCount/stepCount)
 		takenCount := min(taken.writeCount+g.capacity.writeCount/stepCount, g.initialLag+sentBytes*g.submission.writeCount/g.submission.byteCount)
 		taken = writeVolume{takenCount, max(0, takenCount-g.initialLag) * g.submission.byteCount / g.submission.writeCount}
-		if reports = append(reports, uint64(takenCount))[1:]; now%max(g.reportInterval, step) == 0 {
+		if reports = append(reports[1:], uint64(takenCount)); now%max(g.reportInterval, step) == 0 {
 			c.SetAggregatorProgress(AggregatorProgress{ReplayedSize: reports[0], IsUnreachable: g.isUnreachable})
 		}
 		if now%TimerInterval == 0 {

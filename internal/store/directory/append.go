@@ -81,7 +81,8 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 	storedValue, err := putValue(a.store.blobs, write, value)
 	if err != nil {
 		return err
-	} else if prepared.substitute.isBlob() {
+	}
+	if prepared.substitute.isBlob() {
 		storedValue = prepared.substitute
 	} else if prepared.reference != nil {
 		storedValue.length, storedValue.inline = prepared.reference.ValueBytes, prepared.reference.Certificate
