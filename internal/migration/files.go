@@ -2,12 +2,12 @@ package migration
 
 import (
 	"bufio"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
@@ -33,12 +33,12 @@ func (m *migration) checkOutput() error {
 }
 
 // writeFiles writes everything but the summary that it returns.
-func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
+func (m *migration) writeFiles(state *replayedState, previous protocol.LogDescriptor) (_ *Summary, err error) {
 	summary := &Summary{
 		FormatVersion: protocol.FormatVersion, Descriptor: m.successor.BuildLogConfiguration().Descriptor,
 		AuditedSize: state.base.Store.Size(), Saved: state.saved, WriteCounts: map[Outcome]int{},
 	}
-	summary.Descriptor.WriteNonce = deriveWriteNonce(m.successor.Genesis.ID(), summary.Descriptor.Generation)
+	summary.Descriptor.WriteNonce = previous.DeriveWriteNonce(m.successor.Genesis.ID(), m.keepsConfirmedWrites(state))
 	if summary.Descriptor.InitialStateRoot, err = state.ComputeRoot(); err != nil {
 		return nil, err
 	}
@@ -56,10 +56,12 @@ func (m *migration) writeFiles(state *replayedState) (_ *Summary, err error) {
 	return summary, errors.Join(m.linkInitialState(path), m.writeLaterWrites(state.laterWrites, summary))
 }
 
-// deriveWriteNonce returns a number from 1 to 2^48. The ledger ID distinguishes clusters that share a name and an owner.
-func deriveWriteNonce(ledgerID protocol.Hash, generation uint64) uint64 {
-	digest := protocol.HashBytes(protocol.Statement("write nonce", &ledgerID, protocol.Uint(generation)))
-	return 1 + binary.BigEndian.Uint64(digest[:])>>16
+// keepsConfirmedWrites reports whether state certainly has every confirmed write, or a later write of its key by a client.
+func (m *migration) keepsConfirmedWrites(state *replayedState) bool {
+	isDeleted := func(write LaterWrite) bool {
+		return write.Outcome == OutcomeValueMissing || write.Outcome == OutcomeConflict
+	}
+	return !m.WithoutAggregators && !m.Mirror.TrustsProvider && !slices.ContainsFunc(state.laterWrites, isDeleted)
 }
 
 func writeInitialState(visitRecords func(withValues bool, visit func(*protocol.RecordsResponse) error) error, output *directory.InitialStateWriter) error {

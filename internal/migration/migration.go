@@ -142,7 +142,7 @@ func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 	m.OnStep("replaying the later writes and writing the initial state")
 	state, err := m.buildState(ctx, network, base, *retired)
 	if err == nil {
-		summary, err = m.writeFiles(state)
+		summary, err = m.writeFiles(state, log.Descriptor())
 	}
 	if err == nil {
 		err = m.waitForVerdicts(ctx, retired, lastEpoch)

@@ -17,7 +17,7 @@ func checkNamesakes(generation uint64) error {
 		genesis.StartTime = genesis.StartTime.AddDate(0, 0, index)
 		descriptor := genesis.Log.Descriptor
 		if descriptor.Generation = generation; generation > 0 {
-			descriptor.WriteNonce = deriveWriteNonce(genesis.ID(), generation)
+			descriptor.WriteNonce = (&protocol.LogDescriptor{Generation: generation - 1}).DeriveWriteNonce(genesis.ID(), true)
 		}
 		logs = append(logs, protocol.NewLog(descriptor, nil))
 	}
@@ -42,4 +42,16 @@ func TestSuccessorOfAnEarlierReleaseRefusesLostWrites(t *testing.T) {
 		err = errors.New("a write of the previous log is valid in the successor")
 	}
 	testutil.ExpectFailure(t, err)
+}
+
+func TestWriteNonceNamesTheLogsWhoseConfirmedWritesAreKept(t *testing.T) {
+	var descriptor protocol.LogDescriptor
+	for _, keepsConfirmedWrites := range []bool{true, false, true, true} {
+		descriptor = protocol.LogDescriptor{Generation: descriptor.Generation + 1, WriteNonce: descriptor.DeriveWriteNonce(protocol.Hash{1}, keepsConfirmedWrites)}
+	}
+	for generation, expected := range []bool{false, false, true, true, false} {
+		if descriptor.KeepsConfirmedWrites(uint64(generation)) != expected {
+			t.Errorf("KeepsConfirmedWrites(%d) is %t; expected %t", generation, !expected, expected)
+		}
+	}
 }
