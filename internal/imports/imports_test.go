@@ -31,7 +31,7 @@ var rules = []struct {
 	},
 	{
 		"server cores are pure",
-		[]string{"internal/server/replication", "internal/server/sequencing", "internal/server/cosigning"},
+		[]string{"internal/server/replication", "internal/server/sequencing", "internal/server/cosigning", "internal/server/contention"},
 		append([]string{"github.com/cockroachdb/pebble", "github.com/prometheus", "internal/store/directory"}, inputOutput...),
 	},
 	{"ledger is independent of the contract", []string{"internal/ledger", "internal/ledger/rpc"}, []string{"internal/contract"}},

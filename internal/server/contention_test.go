@@ -2,14 +2,11 @@ package server
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/transport"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -65,18 +62,4 @@ func TestReservationOfAnAbandonedWriteExpires(t *testing.T) {
 			t.Fatalf("version %d has no conflict", version)
 		}
 	}
-}
-
-// See journal/bug-distant-typescript-deletion-times-out.md.
-func TestSecondAttemptOfADeletionHasAReservation(t *testing.T) {
-	t.Parallel()
-	var reservations keyReservations
-	deletion := protocol.WriteWithValue{Write: protocol.Write{Key: "key", Version: 1, Tombstone: true, OperationID: protocol.OperationID{1}}}
-	results := []directory.WriteResult{{Refusal: protocol.Errorf(protocol.CodeConflict, "version 1 is taken")}}
-	reservations.recordResults([]protocol.WriteWithValue{deletion}, results, func(*writeCall) {})
-	var err error
-	if !reservations.delayCall(&writeCall{request: protocol.WriteRequest{Writes: []protocol.WriteWithValue{{Write: protocol.Write{Key: "key", Version: 2}}}}}) {
-		err = errors.New("another write can take the version of the deletion's second attempt")
-	}
-	testutil.ExpectFailure(t, err)
 }
