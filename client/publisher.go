@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -95,6 +96,11 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 		mutation.ExpectedVersion = latest.GetVersion()
 	}
 	return c.writeOne(ctx, mutation)
+}
+
+// MayHaveUnappliedWrite reports whether a write may still create key, which was never written: one in the outbox, or one that a migration lost.
+func (c *Client) MayHaveUnappliedWrite(key string) bool {
+	return c.mayHaveLostWrites(nil) || slices.ContainsFunc(c.ListWrites(), func(write WriteStatus) bool { return write.Key == key && write.State != WriteFailed })
 }
 
 // mayHaveLostWrites reports whether an outbox may still replace record, which may be nil, by a write that a migration lost.

@@ -1,9 +1,13 @@
 package main
 
 import (
+	"context"
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func init() { registerCommand(groupClient, newDeleteCommand) }
@@ -12,14 +16,39 @@ func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete KEY",
 		Short: "Delete a key, verify the receipt and attest",
-		Long:  "Write a tombstone as the next version of KEY. It has the same states as any write.\n\n" + revocationHelp,
+		Long:  "Write a tombstone as the next version of KEY. It has the same states as any write.\nThe command fails for a key that never existed, whose name may be misspelled.\n\n" + revocationHelp,
 		Args:  cobra.ExactArgs(1),
 	}
 	flags := addWriteFlags(command)
 	flags.isRevocation = true
 	flags.addExpectedVersionFlag(command)
+	allowMissing := command.Flags().Bool("allow-missing", false, "write a tombstone even if the key never existed")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.runMutation(command, client.Mutation{Key: arguments[0], Delete: true}, writeMutation)
+		deletion := client.Mutation{Key: arguments[0], Delete: true}
+		if *allowMissing || command.Flags().Changed(expectedVersionFlagName) {
+			return flags.runMutation(command, deletion, writeMutation)
+		}
+		var result client.WriteResult
+		err := flags.runMutation(command, deletion, func(ctx context.Context, c *client.Client, deletion client.Mutation) client.WriteResult {
+			result = deleteUnlessMissing(ctx, c, deletion)
+			return result
+		})
+		if err == nil && result.Version == 1 {
+			return fmt.Errorf("%w: key %q never existed, so check its spelling; it now has a tombstone, which keeps an unresolved or lost put from applying", client.ErrNotFound, deletion.Key)
+		}
+		return err
 	}
 	return command
+}
+
+// deleteUnlessMissing writes no needless tombstone, which would make a repeated command succeed.
+func deleteUnlessMissing(ctx context.Context, c *client.Client, deletion client.Mutation) client.WriteResult {
+	item, err := c.GetIfChanged(ctx, deletion.Key, protocol.AnyVersion)
+	if err == nil && item.Version == 0 && item.Confirmed && !c.MayHaveUnappliedWrite(deletion.Key) {
+		err = fmt.Errorf("%w: key %q never existed, so nothing was deleted; check its spelling, or pass --allow-missing to write a tombstone", client.ErrNotFound, deletion.Key)
+	}
+	if err != nil {
+		return client.WriteResult{Err: err}
+	}
+	return writeMutation(ctx, c, deletion)
 }

@@ -76,7 +76,7 @@ func checkWriteOrder(d *testDirectory, runBlocked func(string, ...string)) {
 	for range 2 { // Listing sends nothing.
 		d.expectContains(d.runCommand("pending list"), "demo/device version 3 (deletion): pending")
 	}
-	output, report := d.runWithCode(0, "", "delete demo/unrelated")
+	output, report := d.runWithCode(0, "", "delete demo/unrelated --allow-missing")
 	d.expectContains(output, "demo/unrelated version 1: saved")
 	d.expectContains(report, "sending an earlier run's write of demo/device version 2")
 	d.waitForPendingWrites()

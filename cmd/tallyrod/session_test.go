@@ -72,6 +72,13 @@ func checkWritesAndStatus(d *testDirectory) {
 	_, message = d.runWithCode(exitFailure, "", "status demo/key --version 3")
 	d.expectContains(message, "version 3 was not written")
 
+	for range 2 {
+		_, message = d.runWithCode(exitFailure, "", "delete demo/misspelled")
+		d.expectContains(message, "never existed")
+	}
+	d.expectContains(d.runCommand("delete demo/misspelled --allow-missing --wait receipted"), "version 1")
+	d.expectContains(d.runCommand("delete demo/misspelled --wait receipted"), "version 2")
+
 	largest := strings.Repeat("x", protocol.MaxValueBytes)
 	d.runWithCode(0, largest, "put demo/large")
 	if value := d.runCommand("get demo/large"); value != largest {
