@@ -72,11 +72,18 @@ func (m *model) serveRead(call *modelCall, request *outbox.Request) {
 		}
 	}
 	call.advance = func() {
-		if m.drawFault(m.loss, 6) || (generation != m.generation && m.random.IntN(2) == 0) {
+		switch {
+		case m.drawFault(m.loss, 6) || (generation != m.generation && m.random.IntN(2) == 0):
 			m.handle(outbox.RequestFailed{Call: call.id, Err: []error{errTimeout, clienterror.ErrUnconfirmed}[m.random.IntN(2)], IsRetryable: generation != m.generation})
-		} else if request.Kind == outbox.FetchValue {
+		case request.Kind == outbox.FetchValue:
 			m.handle(outbox.ValueFetched{Call: call.id, Value: []byte("copy"), ValueHash: finished.Holders[0].Write.ValueHash})
-		} else {
+		default:
+			// The search for another write can also cause the retry of one whose caller still waits.
+			for listed := range m.ListWrites() {
+				if listed.State == outbox.Pending && !listed.IsDetached {
+					m.findOperation(listed.Write.OperationID).lastVersion = m.getVersion(listed.Write.Key)
+				}
+			}
 			m.handle(finished)
 		}
 	}

@@ -22,7 +22,10 @@ type writer struct {
 	// records and values are the store, by sequence number.
 	records, values map[uint64][]byte
 	mutations       []*mutation
-	lastCallID      outbox.CallID
+	// copiedRecords and copiedValues are a copy of the store from any earlier time, or nil. isOnCopy says that one has replaced the store.
+	copiedRecords, copiedValues map[uint64][]byte
+	isOnCopy                    bool
+	lastCallID                  outbox.CallID
 }
 
 // mutation is one call of Put, for the checks.
@@ -33,6 +36,8 @@ type mutation struct {
 	isRefused bool
 	// isQueued says that the latest version assumes that the client's previous write applies.
 	isQueued bool
+	// mayBeWithdrawn says that the write was canceled, refused as too large, or is the replacement of a canceled one.
+	mayBeWithdrawn bool
 	// version is that of the write in the main log, or 0.
 	version uint64
 }
@@ -46,6 +51,10 @@ func (r *writer) start() {
 	config := outbox.Config{Limits: w.plan.outboxLimits, Log: outbox.NewLog(w.identity), HasStore: true}
 	config.SetSigningKey(w.identity, ownerKey)
 	r.core = outbox.New(config)
+	if r.copiedRecords != nil && r.drawFault(0.3) {
+		w.countEvent("outbox on a copied store")
+		r.records, r.values, r.copiedRecords, r.isOnCopy = r.copiedRecords, r.copiedValues, nil, true
+	}
 	var load outbox.Load
 	for _, sequence := range slices.Sorted(maps.Keys(r.records)) {
 		load.Records = append(load.Records, *decodeMessage[outbox.Record](r.records[sequence]))
@@ -53,6 +62,36 @@ func (r *writer) start() {
 	r.handle(load)
 	r.applyProgress()
 	r.resend()
+	r.cancelAtRandom()
+}
+
+func (r *writer) drawFault(probability float64) bool {
+	return !r.client.world.faults.hasEnded && r.client.world.drawChance(probability)
+}
+
+// findMutation returns the mutation of write. A replacement has the value of another, so it is found by its operation ID.
+func (w *world) findMutation(write *protocol.Write) *mutation {
+	return cmp.Or(w.mutations[protocol.HashBytes(write.OperationID[:])], w.mutations[write.ValueHash])
+}
+
+// cancelAtRandom may cancel an unresolved write. The session does not wait for that.
+func (r *writer) cancelAtRandom() {
+	w := r.client.world
+	for write := range r.core.ListWrites() {
+		if (write.State != outbox.Pending && write.State != outbox.Withdrawn) || !r.drawFault(0.3) {
+			continue
+		}
+		r.lastCallID++
+		random := w.drawHash()
+		cancel := outbox.Cancel{Call: r.lastCallID, OperationID: write.Write.OperationID, ReplacementID: protocol.OperationID(random[:])}
+		w.findMutation(&write.Write).mayBeWithdrawn = true
+		w.mutations[protocol.HashBytes(cancel.ReplacementID[:])] = &mutation{writer: r, mayBeWithdrawn: true}
+		r.handle(cancel)
+		r.driveCall(cancel.Call, w.nowMillis+drawElement[uint64](w.random, 0, 5000), func() {
+			w.countEvent("cancellation left in state " + string(r.handle(outbox.Collect{Call: cancel.Call}).Results[0].State))
+		})
+		return
+	}
 }
 
 // handle passes event to the core, and commits its changes.
@@ -72,7 +111,9 @@ func (r *writer) handle(event outbox.Event) outbox.Effects {
 		r.checkEvent(&effects.Reports[index])
 	}
 	if len(effects.Stored)+len(effects.Removed) > 0 {
-		r.handle(outbox.Committed{ChangeCount: r.core.CountChanges()})
+		if r.handle(outbox.Committed{ChangeCount: r.core.CountChanges()}); r.drawFault(0.1) {
+			r.copiedRecords, r.copiedValues = maps.Clone(r.records), maps.Clone(r.values)
+		}
 	}
 	return effects
 }
@@ -117,6 +158,7 @@ func (r *writer) put() {
 		put.endMillis, put.isRefused = w.nowMillis, result.State == "" || result.State == outbox.Failed
 		w.tracef("%s: the call for %.6s ends in state %q: %v", c.name, valueHash, result.State, result.Err)
 		w.countEvent("write left in state " + string(result.State))
+		r.cancelAtRandom()
 		c.finishOperation()
 	})
 }
@@ -173,12 +215,30 @@ func (r *writer) readRecord(call outbox.CallID, request *outbox.Request, finish 
 			finish(outbox.RequestFailed{Call: call, Err: errRequestTimeout})
 			return
 		}
-		finished := outbox.ReadFinished{Call: call}
-		if record := response.Results[0].State.Record; record != nil {
-			finished.Holders = append(finished.Holders, r.newHolder(record, response.Checkpoint.TreeHead, response.Checkpoint.Size-1, &response.Tick))
+		finished, result, head := outbox.ReadFinished{Call: call}, &response.Results[0], response.Checkpoint.TreeHead
+		if request.Kind == outbox.FetchValue {
+			finish(outbox.ValueFetched{Call: call, Value: result.Value, ValueHash: protocol.HashBytes(result.Value)})
+			return
+		}
+		if record := result.State.Record; record != nil {
+			finished.Holders = append(r.searchHolders(request.Searches, head, record.Version), r.newHolder(record, head, head.Size-1, &response.Tick))
 		}
 		finish(finished)
 	})
+}
+
+// searchHolders returns the searched holders below endVersion in the log of head, or none if the nodes have pruned them.
+func (r *writer) searchHolders(searches []outbox.Search, head protocol.TreeHead, endVersion uint64) (holders []outbox.Holder) {
+	if len(searches) == 0 || r.drawFault(0.2) {
+		return nil
+	}
+	log := r.client.world.findBranch(head)
+	for offset, entry := range log.entries[:log.getOffset(head.Size-1)] {
+		if write := entry.Write; write != nil && write.Version < endVersion && slices.Contains(searches[0].Versions, write.Version) {
+			holders = append(holders, r.newHolder(write, head, log.getIndex(uint64(offset)), &entry))
+		}
+	}
+	return holders
 }
 
 func (r *writer) sendWrites(id outbox.CallID, send *outbox.Request, finish func(outbox.Event)) {
@@ -198,6 +258,10 @@ func (r *writer) sendWrites(id outbox.CallID, send *outbox.Request, finish func(
 			call.VerifyWrite(request.write, response, request.confirmation)
 			started.view, started.finish = response.Checkpoint, func() { finish(outbox.SendFinished{Call: id, IsConfirmed: call.IsConfirmed, PolicyErr: call.Err}) }
 			err = c.receiveResponse(started, func() { r.recordAnswer(id, started, response) })
+		}
+		if err != nil && r.drawFault(0.2) { // A proxy's refusal does not show that no server has the write.
+			err = protocol.Errorf(drawElement(w.random, protocol.CodeTooLarge, protocol.CodeNoSpace), "refused by a proxy")
+			w.findMutation(&send.Writes[0].Write).mayBeWithdrawn = true
 		}
 		if err != nil {
 			finish(outbox.RequestFailed{Call: id, Err: err})
@@ -221,7 +285,7 @@ func (r *writer) recordAnswer(call outbox.CallID, sent *operation, response *pro
 // checkEvent requires that a write whose caller has gone fails only because of another client's write.
 func (r *writer) checkEvent(event *outbox.Status) {
 	w := r.client.world
-	changed := w.mutations[event.Write.ValueHash]
+	changed := w.findMutation(&event.Write)
 	w.tracef("%s: the write of %.6s is %s with version %d, queued %t", r.client.name, event.Write.ValueHash, event.State, event.Write.Version, event.IsQueued)
 	if event.State == outbox.Pending {
 		changed.isQueued = event.Write.Version > event.KnownVersion+1
@@ -230,8 +294,10 @@ func (r *writer) checkEvent(event *outbox.Status) {
 		return
 	}
 	w.checkWrites()
-	changed.isRefused = true
-	if slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
+	if changed.isRefused = true; changed.version > 0 {
+		w.failf(Saved, "%s reports its write of version %d as failed", r.client.name, changed.version)
+	}
+	if !changed.mayBeWithdrawn && !r.isOnCopy && slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
 		w.failf(Saved, "%s drops its pending write of version %d, although no other client holds that version", r.client.name, event.Write.Version)
 	}
 }
@@ -244,7 +310,7 @@ func (w *world) checkWrites() {
 		if write == nil {
 			continue
 		}
-		applied, previous := w.mutations[write.ValueHash], w.lastMutation
+		applied, previous := w.findMutation(write), w.lastMutation
 		if w.lastMutation = applied; applied.writer == nil || applied.writer.client.branch != nil {
 			continue
 		}
@@ -253,7 +319,7 @@ func (w *world) checkWrites() {
 		switch {
 		case applied.version > 0:
 			w.failf(Saved, "one write of %s has versions %d and %d", name, applied.version, write.Version)
-		case applied.isRefused:
+		case applied.isRefused && (!applied.mayBeWithdrawn || !applied.writer.isOnCopy): // A copy lacks the cancellation of an unsent write.
 			w.failf(Saved, "a write of %s has version %d, although it was reported as failed", name, write.Version)
 		case slices.ContainsFunc(applied.writer.mutations, func(own *mutation) bool { return own.version > 0 && isOvertaking(own) }) ||
 			(previous != nil && (isOvertaking(previous) || (applied.isQueued && previous.writer != applied.writer))):
