@@ -6,8 +6,8 @@
 
 **Cause.** `recordPredecessors` looks only at pending writes, and a canceled write is `withdrawn`.
 
-**Still open.** No fix was attempted. The order of the pending writes proves that one preceded another in the earlier log. A withdrawn write has left that order, so including it could give a receipt to a write that a migration lost.
+**Later.** A withdrawn write can stay unresolved through several logs, so its order proves nothing. The [new outbox](outbox-core.md) includes it if both writes have a receipt of the same log.
 
 **Cost.** A provable outcome is reported as unknown.
 
-**Tests.** `TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt`, an expected failure.
+**Tests.** `TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt`.

@@ -15,10 +15,10 @@
 | 1,200 ms | 0 of 5 | 3 of 3 alone, in 6.1 to 8.6 s; 0 of 5 on loaded cores |
 | 1,400 ms | not run | 0 of 5 |
 
-**Still open.** Three attempts exceed the default timeout from about 1.2 s. Under `background` a response has no confirmation, so 0 of 5 applied at 600 ms.
+**Later.** Three attempts exceeded the default timeout from about 1.2 s. Under `background` a response has no confirmation, so 0 of 5 applied at 600 ms. A deletion now has an [earlier reservation](outbox-core.md#deletions).
 
 **Rejected.** A reservation after the first loss has no estimate of the client's round trip, and the server cannot tell whether the write will return. Each failed conditional write, each hedged copy and each replay of a public write would stop its key for 4 s.
 
 **Cost.** None for this fix. The first test measured the reservations themselves, in one run: 14 local writers of one key made 270 puts in 40 s against 686 without them, with 7 timeouts against 24. Six writers lose 10 to 15%.
 
-**Tests.** `call-outcomes.test.ts` and `outbox-model.test.ts` count the requests. `TestSecondAttemptOfADeletionHasAReservation` is the expected failure.
+**Tests.** `call-outcomes.test.ts` and `outbox-model.test.ts` count the requests. `TestSecondAttemptOfADeletionHasAReservation` checks the reservation.

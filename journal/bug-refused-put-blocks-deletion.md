@@ -17,6 +17,6 @@ At first, a Go put behind a refused one took 35 s, because each upload postponed
 
 **Cost.** One more status. A refused call ends with an unknown outcome once the replicas have refused it, and no longer retries until its timeout.
 
-**Still open.** Clients of earlier releases, and a conditional deletion, need the cancellation. `TestConditionalDeletionAppliesBehindARefusedPut` is the expected failure for the latter.
+**Later.** Clients of earlier releases need the cancellation. A conditional deletion did too, until the [new outbox](outbox-core.md#deletions).
 
 **Tests.** `TestDeletionAppliesBehindARefusedPut`, `TestOutboxMatchesItsModelOnLowDisks` and `outbox-model.test.ts`. The first replaces a server test that sent the put and the deletion in one request, which no current client does, and checked only that the request succeeded.
