@@ -108,6 +108,8 @@ func encodeValue(value reflect.Value) any {
 		return len(typed)
 	}
 	switch value.Kind() {
+	case reflect.Pointer:
+		return encodeValue(value.Elem())
 	case reflect.Array:
 		content := make([]byte, value.Len())
 		reflect.Copy(reflect.ValueOf(content), value)
