@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/staging"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -108,8 +109,9 @@ func TestLongLargeWriteOverSlowLinksStopsNoOtherCall(t *testing.T) {
 	leader, followers := c.findLeader()
 	c.stop(followers[1])
 	write, written := c.makeOwnerWrite("key", 1, make([]byte, protocol.MaxValueBytes)), make(chan error, 1)
+	publisher := c.dial(followers[0], transport.ClientOptions{Stream: true})
 	go func() {
-		_, err := followers[0].client.Call(t.Context(), protocol.RouteWrite, wire.Encode(&protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}))
+		_, err := publisher.Call(t.Context(), protocol.RouteWrite, wire.Encode(&protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}))
 		written <- err
 	}()
 	client := &session{cluster: c}

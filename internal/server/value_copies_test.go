@@ -29,6 +29,7 @@ func TestReturningVoterCompletesAMajorityWithoutAMissedValue(t *testing.T) {
 	client.requireValue(stopped, "other", []byte("small"))
 	client.requireValue(holders[1], "key", value)
 	c.blockInboundRoutes(holders[1:])
+	waitUntil(t, "the voter has fetched the value", func() bool { return !c.getStatus(stopped).LacksValues })
 	client.requireValue(stopped, "key", value)
 }
 
