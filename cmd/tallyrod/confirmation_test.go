@@ -39,7 +39,7 @@ func TestStaleValueReachesNoNewSession(t *testing.T) {
 func TestReadsContinueUnconfirmedWithTwoAggregatorsDown(t *testing.T) {
 	t.Parallel()
 	d := newTestDirectory(t)
-	_, nodes := d.startDevnet(smallDevnetFlags)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --signs-unconfirmed")
 	d.runWithCode(0, "value", "put demo/key")
 	// On a busy machine, a session may hedge a request or miss the server's confirmation.
 	testutil.WaitUntil(t, commandTimeout, "a returning session is confirmed and covered on one connection", func() bool { return countSessionConnections(d) == 1 })

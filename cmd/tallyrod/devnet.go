@@ -51,6 +51,7 @@ its options. 'tallyrod fault' injects faults.`,
 	set.DurationVar(&options.Ledger.BlockInterval, "block-interval", 0, "time between blocks (default 500ms)")
 	set.Uint64Var(&options.Ledger.EpochBlocks, "epoch-blocks", 0, "blocks in an epoch, at least 46 (default 60)")
 	set.StringVar((*string)(&options.Ledger.Finality), "finality", "", "finality `mode`: quorum (default) or depth")
+	set.BoolVar(&options.SignsUnconfirmed, "signs-unconfirmed", false, "let the servers of a new cluster sign without a quorum of aggregators")
 	set.DurationVar(&options.TickInterval, "tick-interval", 0, "minimum time between two batches of the server")
 	set.DurationVar(&options.Retention, "retention", 0, "how long audited entries and attestations are kept")
 	set.BoolVar(&options.Plaintext, "plaintext", false, "serve the public ports without TLS")

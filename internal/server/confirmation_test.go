@@ -50,9 +50,10 @@ func (c *testCluster) verifyConfirmation(view protocol.Frontier, confirmation *p
 	return true
 }
 
-func TestEveryReplicaConfirmsWhileAQuorumCosigns(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 1)
+func signUnconfirmed(config *Config) { config.SignsUnconfirmed = true }
+
+// requireConfirmationsWithOneAggregatorDown writes and reads the key of each replica's index on that replica.
+func (c *testCluster) requireConfirmationsWithOneAggregatorDown(t *testing.T) {
 	c.aggregators[0].isDown.Store(true)
 	for index, target := range c.replicas {
 		// A repeated write and a value in the blob store take the slow paths.
@@ -65,7 +66,41 @@ func TestEveryReplicaConfirmsWhileAQuorumCosigns(t *testing.T) {
 			return isConfirmed && bytes.Equal(value, write.Value)
 		})
 	}
+}
 
+func TestEveryReplicaSignsOnlyWhileAQuorumCosigns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	c.requireConfirmationsWithOneAggregatorDown(t)
+	c.aggregators[1].isDown.Store(true)
+	read := &protocol.ReadRequest{Nonce: protocol.GenerateHash(), Queries: []protocol.KeyQuery{{Key: "0"}}}
+	write := &protocol.WriteRequest{Writes: []protocol.WriteWithValue{c.makeOwnerWrite("held", 1, []byte("value"))}}
+	var calls sync.WaitGroup
+	for _, target := range c.replicas {
+		for route, request := range map[string]wire.Message{protocol.RouteRead: read, protocol.RouteConfirmedRead: read, protocol.RouteWrite: write, protocol.RouteConfirmedWrite: write} {
+			calls.Go(func() {
+				if err := c.call(target.client, route, request, new(wire.Empty)); !protocol.HasCode(err, protocol.CodeUnavailable) {
+					t.Errorf("%s has error %v without a quorum; expected CodeUnavailable", route, err)
+				}
+			})
+		}
+	}
+	calls.Wait()
+	for _, target := range c.replicas {
+		if size, cosignedSize := c.getStatus(target).Size, c.aggregators[1].head.Load().Size; size > cosignedSize {
+			t.Errorf("a replica has a checkpoint of size %d; a quorum has cosigned only size %d", size, cosignedSize)
+		}
+	}
+	c.aggregators[0].isDown.Store(false)
+	if !c.writeConfirmed(c.replicas[3], write.Writes[0]) {
+		t.Error("the repeated write is not confirmed")
+	}
+}
+
+func TestUnconfirmedViewIsConfirmedOnceAQuorumCosigns(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1, signUnconfirmed)
+	c.requireConfirmationsWithOneAggregatorDown(t)
 	c.aggregators[1].isDown.Store(true)
 	target, detached := c.replicas[3], new(protocol.DetachedConfirmation)
 	_, view, isConfirmed := c.readConfirmed(target, "0")
@@ -101,7 +136,7 @@ func TestStreamCarriesSmallValuesOnly(t *testing.T) {
 	var valueLengths sync.Map
 	c.aggregators[0].inspect.Store(new(func(request *api.CosignRequest) {
 		page := request.Page
-		if _, err := page.Proof.Verify(page.Checkpoint.TreeHead); err != nil {
+		if _, err := page.Proof.Verify(page.GetProposal().Head); err != nil && len(page.Entries) > 0 {
 			t.Errorf("page from index %d: %v", request.Start, err)
 		}
 		for offset, entry := range page.Entries {
