@@ -25,10 +25,15 @@ type stateObserver struct {
 	states *simplelru.LRU[string, observedState]
 }
 
-type observedState struct {
-	observation protocol.Observation
-	readTime    time.Time
+// observedState has the latest state of a key that a checkpoint covers, and the next that waits for one.
+type observedState struct{ covered, pending timedObservation }
+
+type timedObservation struct {
+	protocol.Observation
+	readTime time.Time
 }
+
+func (o *timedObservation) isExpired() bool { return time.Since(o.readTime) >= observedStateLifetime }
 
 func newStateObserver(store *directory.Store) *stateObserver {
 	states, _ := simplelru.NewLRU[string, observedState](maxObservedKeys, nil) // The capacity is positive.
@@ -43,7 +48,7 @@ func (o *stateObserver) observeState(key string) (*protocol.Observation, error) 
 	}
 	checkpointSize := o.store.GetStatus().Checkpoint.Size
 	if latest.Index >= checkpointSize {
-		latest = o.retainState(latest)
+		latest = o.retainState(latest, checkpointSize)
 	}
 	if latest.Index >= checkpointSize {
 		return nil, audit.ErrLookupPending
@@ -51,13 +56,17 @@ func (o *stateObserver) observeState(key string) (*protocol.Observation, error) 
 	return o.store.ProveObservation(latest, protocol.Checkpoint{})
 }
 
-// retainState returns the oldest unexpired state of the key of latest.
-func (o *stateObserver) retainState(latest protocol.Observation) protocol.Observation {
+// retainState returns a recent state of the key of latest below checkpointSize, or else latest.
+func (o *stateObserver) retainState(latest protocol.Observation, checkpointSize uint64) protocol.Observation {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if earlier, found := o.states.Get(latest.Key); found && time.Since(earlier.readTime) < observedStateLifetime {
-		return earlier.observation
+	state, _ := o.states.Get(latest.Key)
+	if state.pending.isExpired() || state.pending.Index < checkpointSize {
+		state = observedState{state.pending, timedObservation{latest, time.Now()}}
+		o.states.Add(latest.Key, state)
 	}
-	o.states.Add(latest.Key, observedState{latest, time.Now()})
-	return latest
+	if state.covered.isExpired() {
+		return latest
+	}
+	return state.covered.Observation
 }

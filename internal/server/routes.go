@@ -186,5 +186,5 @@ func (r *replica) answerHolder(ctx context.Context, request *protocol.HolderRequ
 	if err != nil {
 		return nil, err
 	}
-	return &holder, waitForSize(ctx, r.getCheckpointSize, holder.Index+1, r.config.TickInterval)
+	return &holder, waitForSize(ctx, r.getListableSize, holder.Index+1, r.config.TickInterval)
 }

@@ -58,6 +58,9 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	return c.cosigner.latest, ""
 }
 
+// GetLastCosignature returns the latest result of Cosign, or nil. A server needs it during a suspension too, to sign the checkpoint that it must commit to.
+func (c *Core) GetLastCosignature() *protocol.Cosignature { return c.cosigner.latest }
+
 // requireView makes every ok report and every further cosignature depend on checkpoint.
 func (c *Core) requireView(checkpoint protocol.Checkpoint) {
 	opened, _ := c.openView(checkpoint, 0) // Every caller has verified the signature.

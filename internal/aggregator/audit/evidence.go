@@ -13,7 +13,7 @@ const (
 	// receiptTimeoutMillis is how long the first evidence waits for the receipts that name the key.
 	receiptTimeoutMillis = 100
 	// deferredTimeoutMillis is added once if the log is already convicted and once if a peer
-	// has the client, since evidence without receipts is then probably a second conviction for one cheat.
+	// has the client or a lookup is pending, since evidence without receipts is then probably a second conviction for one cheat.
 	deferredTimeoutMillis = 400
 	// relayDelayBlocks is how long others' evidence is left to its author.
 	relayDelayBlocks = 2
@@ -135,7 +135,7 @@ func (c *Core) addConflictEvidence() {
 		if c.isConvicted() {
 			dueMillis += deferredTimeoutMillis
 		}
-		if !held.isAttested {
+		if !held.isAttested || slices.ContainsFunc(c.receipts.uploads, func(upload *pendingReceipts) bool { return upload.isLookupPending }) {
 			dueMillis += deferredTimeoutMillis
 		}
 		if c.nowMillis < dueMillis || !c.reserveEvidence(held) {

@@ -116,7 +116,7 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 // findLargestUnknown returns the largest view through epoch that is beyond the log, or nil.
 func (c *Core) findLargestUnknown(epoch uint64) *protocol.Checkpoint {
 	largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return held.epoch <= epoch }), epoch)
-	if largest == nil || largest.Size <= c.log.Size {
+	if largest == nil || largest.Size <= c.getCheckpointedSize() {
 		return nil
 	}
 	return largest

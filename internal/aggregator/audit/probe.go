@@ -54,7 +54,7 @@ func (c *Core) scheduleProbes() {
 	}
 	c.nextProbeRoundMillis = c.nowMillis + probeRoundMillis
 	var beyond ProofRequest
-	for _, held := range slices.Backward(c.views[c.searchViews(c.log.Size+1):]) {
+	for _, held := range slices.Backward(c.views[c.searchViews(c.getCheckpointedSize()+1):]) {
 		// A lagging replay is known to reach only the views within its own checkpoint.
 		if len(beyond.Positions) == c.limits.ProbesPerRound || (c.log.IsLagging && held.Size <= c.log.Checkpoint.Size) {
 			break
@@ -73,7 +73,7 @@ func (c *Core) scheduleProbes() {
 
 // requestProofsBelowHashes takes the views of the earliest epoch first, so that new ones cannot delay its verdict.
 func (c *Core) requestProofsBelowHashes() {
-	due := slices.DeleteFunc(slices.Clone(c.views[:c.searchViews(c.log.Size+1)]), func(held *view) bool {
+	due := slices.DeleteFunc(slices.Clone(c.views[:c.searchViews(c.getCheckpointedSize()+1)]), func(held *view) bool {
 		return held.hasEvidence || held.isConflicting || c.nowMillis < held.nextProbeMillis
 	})
 	if len(due) == 0 {

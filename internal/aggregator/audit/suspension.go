@@ -82,12 +82,15 @@ func (c *Core) findSuspension() Suspension {
 func (c *Core) hasMissingView() bool {
 	return slices.ContainsFunc(c.segments, func(held *segment) bool { return c.nowMillis >= held.suspensionMillis }) ||
 		slices.ContainsFunc(c.views, func(held *view) bool {
-			return c.nowMillis >= held.suspensionMillis && (held.Size > c.log.Size || held.suspensionMillis == 0 || held.proofRequestCount > 1) || held.isConflicting
+			return c.nowMillis >= held.suspensionMillis && (held.Size > c.getCheckpointedSize() || held.suspensionMillis == 0 || held.proofRequestCount > 1) || held.isConflicting
 		})
 }
 
 // recordOverdue suspends cosigning until the subject of an overdue report for epoch has arrived.
 func (c *Core) recordOverdue(epoch uint64, omitted omission) {
+	if omitted.unaccounted == nil && c.log.Checkpoint.Size == 0 && c.tip.LatestCommitment().Size == 0 && len(c.tip.Views) == 0 {
+		return // The server needs cosignatures for its first commitment.
+	}
 	state, size := &c.suspension, max(c.getRequiredSize(epoch), omitted.neededSize)
 	if omitted.neededSize == 0 && omitted.unaccounted != nil {
 		size = max(size, omitted.unaccounted.Size)

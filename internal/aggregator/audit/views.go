@@ -41,13 +41,15 @@ func (v *view) Code(c *wire.Codec) {
 }
 
 // CompareView returns the status of view in log, without checking its signature.
-// A view below the hashes that the log retains is unknown.
+// A view below the hashes that the log retains is unknown. So is one that differs from the log only beyond its checkpoint, where the server may have abandoned it.
 func CompareView(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	switch head, err := log.HeadAt(view.Size); {
 	case isAbsent(err):
 		return protocol.ViewUnknown, nil
 	case err != nil:
 		return 0, err
+	case head != view && view.Size > log.GetStatus().Checkpoint.Size:
+		return protocol.ViewUnknown, nil
 	case head != view:
 		return protocol.ViewConflicting, nil
 	}
@@ -76,6 +78,9 @@ func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
 	c.checkLogError(err)
 	return status
 }
+
+// getCheckpointedSize counts the replayed entries that are under the log's checkpoint. The log cannot refute an open view beyond them.
+func (c *Core) getCheckpointedSize() uint64 { return min(c.log.Size, c.log.Checkpoint.Size) }
 
 // searchViews returns the index of the first view of at least size.
 func (c *Core) searchViews(size uint64) int {
@@ -244,7 +249,8 @@ func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, 
 func (c *Core) refreshLog() {
 	previous := c.log
 	c.log = c.config.Log.GetStatus()
-	if c.log.Size != previous.Size || c.log.ValuesSize != previous.ValuesSize {
+	hasGrown := c.log.Size != previous.Size || c.log.Checkpoint != previous.Checkpoint
+	if hasGrown || c.log.ValuesSize != previous.ValuesSize {
 		c.needsReconcile, c.scan.isCurrent = true, false
 	}
 	hasNewHashes := c.log.FirstHashSize != previous.FirstHashSize
@@ -255,7 +261,7 @@ func (c *Core) refreshLog() {
 		}
 	}
 	c.removeViews(c.searchViews(c.log.Size+1), func(held *view) bool {
-		isCurrent := !hasNewHashes && (c.log.Size == previous.Size || held.Size < c.log.FirstHashSize)
+		isCurrent := !hasNewHashes && (!hasGrown || held.Size < c.log.FirstHashSize)
 		if held.isConflicting || (held.isCompared && isCurrent) {
 			return false
 		}

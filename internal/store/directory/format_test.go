@@ -24,10 +24,14 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 	testutil.RequireNoError(t, f.store.Sync())
 	commits, err := f.store.database.log.Load().ReadAt(make([]byte, f.store.database.log.Load().GetEnd()), 0)
 	testutil.RequireNoError(t, err)
+	proposed := formattest.NewSample[state]()
+	proposed.Proposal = protocol.Proposal{Head: protocol.TreeHead{Size: 7}}
+	signed := *proposed
+	signed.Proposal = signed.Checkpoint.AsProposal()
 	formattest.CompareWithFixture(t, map[string]any{
 		"commit log": commits, "commit log keys": slices.Concat(makeFileKey(1), positionKey, keyspace(1).makeRotationKey()), "rotation": wire.Encode(&rotation{1, 300}),
 		"tile key": keyspace(1).makeTileKey(tileID{level: 2, index: 3}), "tile": formattest.NewSample[tileHashes](),
-		"state": formattest.NewSample[state](), "record": formattest.NewSample[storedRecord](), "segment": formattest.NewSample[segment](),
+		"state": &signed, "state under a proposal": proposed, "record": formattest.NewSample[storedRecord](), "segment": formattest.NewSample[segment](),
 		"snapshot, with each key and value of a store": stream.Bytes(), "snapshot link": formattest.NewSample[linkStart](),
 		"other keys and frames": []byte{stateKey[0], kindBlobReference, kindSegment, kindRegistration, kindRecord, frameBlob, frameShared, frameLinkLeaf, frameLinkEntry},
 		"value state":           formattest.NewSample[separateState](), "late value": formattest.NewSample[lateValue](), "late value key": keyspace(1).makeLateValueKey(&protocol.Hash{2}, 3),
