@@ -71,7 +71,7 @@ type Status struct {
 	Usage
 	// Proposal is the latest signed head under which Replay or a Loader stored entries,
 	// or zero. It is larger than Head if entries under it are missing or invalid.
-	Proposal protocol.Proposal
+	Proposal protocol.Proposal `sample:"-"`
 	// Checkpoint is the latest one of a replayed log: zero, a prefix of Head, or the head of Proposal.
 	Checkpoint protocol.Checkpoint
 	// Metadata is the latest Commit.Metadata. Callers must not modify it.
