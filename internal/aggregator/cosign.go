@@ -22,15 +22,17 @@ type cosigningState struct {
 	membership  *audit.Membership
 	err         error
 	cosignature *protocol.Cosignature
-	suspension  audit.Suspension
-	evidence    *protocol.Evidence
+	// lastCosignature differs from cosignature only during a suspension.
+	lastCosignature *protocol.Cosignature
+	suspension      audit.Suspension
+	evidence        *protocol.Evidence
 }
 
 func readCosigningState(core *audit.Core) *cosigningState {
 	state := new(cosigningState)
 	state.cosignature, state.suspension = core.Cosign()
 	state.membership, state.err = core.GetMembership()
-	state.evidence = core.GetEvidence()
+	state.evidence, state.lastCosignature = core.GetEvidence(), core.GetLastCosignature()
 	return state
 }
 
@@ -91,7 +93,7 @@ func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool
 }
 
 func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
-	response := api.CosignResponse{ReplayedSize: a.log.Size(), Cosignature: state.cosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
+	response := api.CosignResponse{ReplayedSize: a.log.Size(), Cosignature: state.lastCosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
 	if waiter.withEvidence {
 		response.Evidence = state.evidence
 	}
