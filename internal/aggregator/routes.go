@@ -49,7 +49,6 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))
-	server.Handle(protocol.RouteValues, maxQueryBytes, handleWire(maxSigningCalls, a.handleValues))
 	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)
 	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))
 	server.Handle(protocol.RouteProgress, maxQueryBytes, handleWire(maxProgressWaiters, a.handleProgress))

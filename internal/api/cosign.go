@@ -76,8 +76,6 @@ func (r *CosignRequest) Code(c *wire.Codec) {
 type CosignResponse struct {
 	// ReplayedSize is the size of the aggregator's replayed log.
 	ReplayedSize uint64
-	// ValuesSize is the log size up to which the aggregator has received the values.
-	ValuesSize uint64
 	// Checkpoint is the latest of the aggregator's log, or zero.
 	Checkpoint protocol.Checkpoint
 	// Cosignature is the aggregator's latest, also during a suspension, or nil.
@@ -89,7 +87,6 @@ type CosignResponse struct {
 // Code implements wire.Message.
 func (r *CosignResponse) Code(c *wire.Codec) {
 	c.Uint(&r.ReplayedSize)
-	c.Uint(&r.ValuesSize)
 	r.Checkpoint.Code(c)
 	wire.Optional(c, &r.Cosignature)
 	wire.Optional(c, &r.Evidence)

@@ -24,8 +24,6 @@ type mockAggregator struct {
 	head      wait.Value[protocol.TreeHead]
 	isDown    atomic.Bool
 	isDiskLow atomic.Bool
-	// lacksValues reports that no value has arrived.
-	lacksValues atomic.Bool
 	// inspect, if set, takes each request that has a page.
 	inspect atomic.Pointer[func(*api.CosignRequest)]
 }
@@ -72,10 +70,7 @@ func (m *mockAggregator) cosign(_ context.Context, request *api.CosignRequest) (
 		})
 	}
 	head := m.head.Load()
-	response := &api.CosignResponse{ReplayedSize: head.Size, ValuesSize: head.Size}
-	if m.lacksValues.Load() {
-		response.ValuesSize = 0
-	}
+	response := &api.CosignResponse{ReplayedSize: head.Size}
 	if head.Size > 0 {
 		response.Cosignature = new(m.cosigners.Cosign(head, m.member, m.key))
 	}

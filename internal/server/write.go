@@ -297,7 +297,7 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 		return
 	}
 	wire.Transform(&response, func(encoded []byte) any {
-		r.confirmer.respondAfterValues(call, append(encoded, frame.suffix...))
+		call.call.Respond(append(encoded, frame.suffix...))
 		return nil
 	})
 }

@@ -1,5 +1,0 @@
-package server
-
-func (f *confirmer) respondAfterValues(write *writeCall, response []byte) {
-	write.call.Respond(response)
-}
