@@ -16,7 +16,7 @@ import (
 func TestClientCommands(t *testing.T) {
 	t.Parallel()
 	d := newTestDirectory(t)
-	_, nodes := d.startDevnet(smallDevnetFlags)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --signs-unconfirmed")
 	checkWritesAndStatus(d)
 	checkPublisherList(d)
 	checkSharedStateDirectory(d)

@@ -34,3 +34,21 @@ func TestViewConflictsWithACheckpointButNotWithAProposal(t *testing.T) {
 		t.Error("the checkpoint gives no evidence")
 	}
 }
+
+func TestMissingCommitmentSuspendsNobodyBeforeTheFirstCheckpoint(t *testing.T) {
+	c := newCluster(t, 0)
+	c.setReplayStopped(true)
+	c.isPostingStopped, c.isCommitmentHidden, c.blocks, c.mempool = true, true, c.blocks[:1], nil
+	for _, m := range c.members {
+		m.log.status.Checkpoint, m.disk = protocol.Checkpoint{}, map[string][]byte{}
+		m.log.replayProposal(c.server)
+	}
+	c.restartMembers()
+	for range 3 * c.genesis.Ledger.EpochBlocks {
+		if c.runBlocks(1); c.members[0].core.GetStatus().Overdue == protocol.ReasonCommitmentMissing {
+			c.requireCosignature(c.members[0], 0)
+			return
+		}
+	}
+	t.Fatal("no commitment was reported missing")
+}
