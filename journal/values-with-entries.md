@@ -54,6 +54,9 @@ Reads still wait for the whole of one request.
 A migration also takes logs beyond what can have been confirmed, and those may come from nodes that hold no values. It now drops such a put if nobody provides the value.
 It still refuses to drop one that may have been confirmed, because after the loss of more than f members that would bring back a revoked value.
 
+`TestLongMigrationLosesNoConfirmedValue` with `-provider-losses 30` killed all servers under values of 64 bytes to 16 MiB, with one aggregator down.
+All 30 migrations needed no flag. The trials had 13000 confirmed puts and 19562 returned values of 6584 keys, and each key had its last such version or a later put.
+
 ## A deadlock with signing last
 
 A server answered `/v1/records` only once it had a checkpoint of those records. Members that lacked values needed that route before they could cosign, so two tests that open data of earlier releases hung.

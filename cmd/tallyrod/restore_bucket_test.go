@@ -30,7 +30,7 @@ func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
 	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
 	loseObject := func() {
 		c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
-		injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+		c.restartServers(func(*server.Config) {}) // It empties the caches.
 	}
 	loseObject()
 	c.expectItem(reader, "demo/lost", 1, lost) // The servers have fetched it from the aggregators.
