@@ -33,7 +33,7 @@ func buildSampleMessages() []wire.Message {
 		&protocol.ReceiptUpload{Observations: []protocol.Observation{response.Observe(request, 0)}},
 		&protocol.EntriesRequest{Start: 300}, &protocol.EntriesResponse{Entries: log.Entries[:2], Proof: proof},
 		&protocol.ProofRequest{Positions: proof.Cuts}, &protocol.ProofResponse{Proof: proof},
-		&protocol.HolderRequest{Key: "key", Version: 1}, &protocol.LargestViewResponse{View: &checkpoint}, &protocol.Transaction{Configure: &genesis.Log},
+		&protocol.HolderRequest{Key: "key", Version: 1}, &protocol.Transaction{Configure: &genesis.Log},
 		&protocol.RecordsRequest{}, &protocol.RecordsResponse{Registrations: []protocol.Write{*write}},
 		&protocol.EpochResponse{Epoch: 1}, &protocol.ProgressRequest{Positions: proof.Cuts}, &protocol.ProgressResponse{Record: *recordProof},
 		&protocol.BundleProofRequest{}, &protocol.BundleProof{Verdict: *recordProof}, &protocol.RecordRequest{Index: 1},

@@ -183,12 +183,3 @@ func (p *BundleProof) Code(c *wire.Codec) {
 	p.Proof.Code(c)
 	p.Verdict.Code(c)
 }
-
-// LargestViewResponse tells a restarted server what it must have before it signs.
-type LargestViewResponse struct {
-	// View is the largest server-signed checkpoint that the aggregator has seen, replayed or not, or nil.
-	View *Checkpoint
-}
-
-// Code implements wire.Message.
-func (r *LargestViewResponse) Code(c *wire.Codec) { wire.Optional(c, &r.View) }

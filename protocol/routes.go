@@ -26,9 +26,6 @@ const (
 	RouteEpoch       = "/v1/epoch"        // empty, EpochResponse
 	RouteProgress    = "/v1/progress"     // ProgressRequest, ProgressResponse
 	RouteBundleProof = "/v1/bundle-proof" // BundleProofRequest, BundleProof
-	RouteLargestView = "/v1/largest-view" // empty, LargestViewResponse
-	// RouteStoredView is RouteLargestView, but also answers before the aggregator has recovered.
-	RouteStoredView = "/v1/stored-view" // empty, LargestViewResponse
 	// RouteDiskLow tells a server that the aggregator is about to pause for lack of space.
 	RouteDiskLow = "/v1/disk-low" // empty, bool
 )

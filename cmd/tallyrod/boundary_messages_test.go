@@ -46,14 +46,13 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteCommitment: new(protocol.CommitmentRequest), ledgerapi.RouteRecordTimes: new(protocol.RecordRequest), ledgerapi.RouteQueuedViews: new(ledgerapi.QueuedViewsRequest),
 	aggregator.RouteSummary: new(boolField), ledgerapi.RouteStatus: new(uintField),
 	aggregator.RouteFinalState: new(wire.Empty),
-	protocol.RouteLargestView:  new(wire.Empty),
-	protocol.RouteStoredView:   new(wire.Empty),
+	api.RouteCompareLog:        &api.CompareRequest{Size: 1, WithPage: true},
 	protocol.RouteDiskLow:      new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
 	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty),
 }
 
 // signedRoutes take a request that starts with a nonce.
-var signedRoutes = []string{aggregator.RouteSummary, aggregator.RouteFinalState, protocol.RouteLargestView, protocol.RouteStoredView}
+var signedRoutes = []string{aggregator.RouteSummary, aggregator.RouteFinalState, api.RouteCompareLog}
 
 type (
 	boolField bool

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -149,8 +150,8 @@ func (c *cluster) checkWithheldEntries(waitsForVerdict bool) {
 
 	view = c.server.writeKey("key", "third")
 	epoch := c.sendAttestation(c.newAttestation(1, view), 0, 1, 2).Epoch
-	var largest protocol.LargestViewResponse
-	if c.requireNoError(c.callSignedRoute(0, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+	var largest api.LogComparison
+	if c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, new(api.CompareRequest), &largest)); largest.View.Size < view.Size {
 		c.Errorf("the largest view has size %d; expected at least %d", largest.View.Size, view.Size)
 	}
 	c.waitUntil("an overdue report", func() bool { return c.getStatus(0).Overdue != 0 })

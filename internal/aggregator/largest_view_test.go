@@ -3,17 +3,17 @@ package aggregator
 import (
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-func TestAggregatorNamesNoLargestViewBeforeItsRecovery(t *testing.T) {
+func TestAggregatorTellsServersThatItHasNotRecovered(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t)
 	c.runAggregators(0)
 	c.waitUntil("the start", func() bool { return c.getPath(0, node.ReadinessPath) != "" })
-	if _, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, wire.Encode(new(protocol.Hash))); !protocol.HasCode(err, protocol.CodeUnavailable) {
-		t.Fatalf("an empty aggregator without peers answered with error %v; expected CodeUnavailable", err)
+	var response api.LogComparison
+	if c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, new(api.CompareRequest), &response)); response.IsRecovered {
+		t.Fatal("an empty aggregator without peers reports that it has recovered")
 	}
 }

@@ -3,13 +3,11 @@ package aggregator
 import (
 	"testing"
 
+	nodeapi "github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
-	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // newClusterInLedgerOutage returns four running aggregators whose validators have stopped.
@@ -41,8 +39,8 @@ func TestRestartedAggregatorCosignsDuringALedgerOutage(t *testing.T) {
 			c.startAggregators(test.restarted...)
 			for _, index := range test.restarted {
 				c.waitUntil("a cosignature", func() bool { return c.getStatus(index).CosignedSize >= view.Size })
-				var largest protocol.LargestViewResponse
-				if c.requireNoError(c.callSignedRoute(index, protocol.RouteLargestView, emptyMessage, &largest)); largest.View.Size < view.Size {
+				var largest nodeapi.LogComparison
+				if c.requireNoError(c.callSignedRoute(index, nodeapi.RouteCompareLog, new(nodeapi.CompareRequest), &largest)); largest.View.Size < view.Size {
 					t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
 				}
 			}
@@ -85,9 +83,9 @@ func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
 	view := c.server.writeKey("key", "second")
 	c.runAggregators(0, 1, 2, 3)
 	for index := range 4 {
-		var largest protocol.LargestViewResponse
+		var largest nodeapi.LogComparison
 		c.waitUntil("the recovery", func() bool {
-			return c.callSignedRoute(index, protocol.RouteLargestView, emptyMessage, &largest) == nil
+			return c.callSignedRoute(index, nodeapi.RouteCompareLog, new(nodeapi.CompareRequest), &largest) == nil && largest.IsRecovered
 		})
 		if largest.View.Size < view.Size {
 			t.Errorf("aggregator %d names a view of size %d to the voters; expected at least %d", index, largest.View.Size, view.Size)
@@ -99,19 +97,4 @@ func TestAllAggregatorsRecoverDuringALedgerOutage(t *testing.T) {
 	for index := range 4 {
 		c.waitUntil("a cosignature", func() bool { return c.getStatus(index).CosignedSize >= view.Size })
 	}
-}
-
-// No node that has kept running can show that the disks are not from a backup (journal/bug-voters-stop-in-ledger-outage.md).
-func TestWholeSiteRecoversDuringALedgerOutage(t *testing.T) {
-	c := newClusterInLedgerOutage(t)
-	for _, stop := range c.stops {
-		stop()
-	}
-	c.runAggregators(0, 1, 2, 3)
-	for index := range 4 {
-		c.requireNoError(c.callSignedRoute(index, protocol.RouteStoredView, emptyMessage, new(protocol.LargestViewResponse)))
-	}
-	c.requireNoError(wait.Sleep(c.ctx, 3*peerStateInterval))
-	_, err := c.clients[0].Call(c.ctx, protocol.RouteLargestView, wire.Encode(new(protocol.Hash)))
-	testutil.ExpectFailure(t, err)
 }

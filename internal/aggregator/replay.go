@@ -90,7 +90,7 @@ func (a logAuditor) GetProgress() follow.Progress {
 		groups = append(groups, configuration.AggregatorGroups...)
 	}
 	return follow.Progress{
-		SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
+		Saved: view.final.Progress.Saved, SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
 		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self), Groups: groups,
 	}
 }

@@ -55,8 +55,9 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
 	server.Handle(protocol.RouteLogProof, maxQueryBytes, handleWire(maxProofCalls, a.handleLogProof))
 	a.registerLogRoutes()
-	a.node.HandleSigned(a.identity, protocol.RouteLargestView, 0, a.handleLargestView)
-	a.node.HandleSigned(a.identity, protocol.RouteStoredView, 0, a.handleStoredView)
+	a.node.HandleSigned(a.identity, api.RouteCompareLog, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *api.CompareRequest) (wire.Message, error) {
+		return a.compareLog(request), nil
+	}))
 	server.Handle(protocol.RouteDiskLow, 0, a.handleDiskLow)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	a.node.HandleSigned(a.identity, RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))
@@ -86,25 +87,6 @@ func (a *aggregator) callNode(ctx context.Context, endpoint protocol.Endpoint, r
 		return err
 	}
 	return transport.CallWire(ctx, client, route, request, response)
-}
-
-// handleLargestView lets a restarted server check that it is not behind what it has signed.
-func (a *aggregator) handleLargestView(call *inbound.Call) {
-	if !a.status.Load().IsRecovered { // Its disk may lack checkpoints that it has cosigned.
-		call.Fail(protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not recovered the views of the ledger and its peers yet"))
-		return
-	}
-	a.handleStoredView(call)
-}
-
-func (a *aggregator) handleStoredView(call *inbound.Call) {
-	var response protocol.LargestViewResponse
-	for _, view := range []protocol.Checkpoint{a.status.Load().LargestView, a.log.Store.GetStatus().Checkpoint} {
-		if view.Size > 0 && (response.View == nil || view.Size > response.View.Size) {
-			response.View = &view
-		}
-	}
-	call.Respond(wire.Encode(&response))
 }
 
 func (a *aggregator) handleEpoch(call *inbound.Call) {

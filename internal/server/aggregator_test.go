@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -48,8 +49,8 @@ func (c *testCluster) startAuditNodes() {
 	c.Cleanup(running.Wait)
 	for index, server := range servers {
 		c.aggregators[index].cosigners = protocol.NewCosigners(c.genesis.ID(), c.log, &c.genesis.Log)
-		(&node.Node{Key: c.aggregators[index].key, PublicServer: server}).HandleSigned(c.log, protocol.RouteLargestView, 0, func(call *inbound.Call) {
-			call.Respond(wire.Encode(&protocol.LargestViewResponse{View: c.largestView.Load()}))
+		(&node.Node{Key: c.aggregators[index].key, PublicServer: server}).HandleSigned(c.log, api.RouteCompareLog, maxQueryBytes, func(call *inbound.Call) {
+			call.Respond(wire.Encode(&api.LogComparison{IsRecovered: true, View: *cmp.Or(c.largestView.Load(), new(protocol.Checkpoint))}))
 		})
 		running.Go(func() { _ = server.Serve(c.Context()) })
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -22,12 +23,19 @@ func (r *replica) Apply(proposals []replication.Proposal) error {
 	var batches []*sequencing.Batch
 	writeCount := 0
 	for index, proposal := range proposals {
+		if recovery.IsLoad(proposal.Data) {
+			if err := r.applyLoad(proposal); err != nil {
+				return err
+			}
+			continue
+		}
 		batch, err := sequencing.DecodeBatch(proposal.Data)
 		if err != nil {
 			return err
 		}
 		batches, writeCount = append(batches, batch), writeCount+len(batch.Writes)
-		if len(proposals) < minMergedBatches || index == len(proposals)-1 || writeCount >= maxMergedWrites || batch.HasOrigin(r.key) {
+		isLast := index == len(proposals)-1 || recovery.IsLoad(proposals[index+1].Data)
+		if len(proposals) < minMergedBatches || isLast || writeCount >= maxMergedWrites || batch.HasOrigin(r.key) {
 			if err := r.appendBatches(proposals[index+1-len(batches):index+1], batches); err != nil {
 				return err
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -22,7 +23,7 @@ const routeFinalState = "/v1/server/final-state"
 // the final state, which carries its own proof, so an outage of the ledger does not skip the check.
 func (r *replica) FindAudit(ctx context.Context, exporter *transport.Peer) *directory.Audit {
 	progress, err := r.fetchProgress(ctx, exporter)
-	for deadline := time.Now().Add(sequencing.ContinuityGracePeriod); err != nil && r.ledger.view.Load() == nil; {
+	for deadline := time.Now().Add(recovery.GracePeriod); err != nil && r.ledger.view.Load() == nil; {
 		if time.Now().After(deadline) || wait.Sleep(ctx, sequencing.TimerInterval) != nil {
 			r.node.Logger.Warn("no final state of the ledger is known; verifying the snapshot from the start of the log", "error", err)
 			break
@@ -39,7 +40,7 @@ func (r *replica) FindAudit(ctx context.Context, exporter *transport.Peer) *dire
 
 // fetchProgress returns the log's progress in the final state that peer knows, after verifying that.
 func (r *replica) fetchProgress(ctx context.Context, peer *transport.Peer) (protocol.Progress, error) {
-	ctx, cancel := context.WithTimeout(ctx, sequencing.ContinuityGracePeriod)
+	ctx, cancel := context.WithTimeout(ctx, recovery.GracePeriod)
 	defer cancel()
 	var final api.FinalState
 	if err := transport.CallWire(ctx, peer, routeFinalState, new(wire.Empty), &final); err != nil {

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -88,7 +88,7 @@ func TestWrongSnapshotIsNotLoaded(t *testing.T) {
 			}
 			c.start(importers...)
 			c.findLeader()
-			c.requireRefusal(2*sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
+			c.requireRefusal(2*recovery.GracePeriod+time.Second, c.replicas...)
 			for _, importer := range importers {
 				if c.waitUntilListening(importer); importer.running.store.Size() >= tickCount {
 					t.Fatalf("%s loaded a snapshot of size %d", importer.config.DataDirectory, importer.running.store.Size())

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +8,8 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
@@ -81,9 +80,15 @@ func TestEmptyVotersStartNoClusterForAKnownLog(t *testing.T) {
 }
 
 // Only the client has seen the last write, so no node can tell that the remaining disk lacks it.
-func TestMajorityOfEmptyDisksIsRefused(t *testing.T) {
+func TestMajorityOfEmptyDisksIsRefusedIfItSignsUnconfirmed(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
+	c.stopAll()
+	for _, target := range c.replicas {
+		target.config.SignsUnconfirmed = true
+	}
+	c.start(c.replicas...)
+	c.waitUntilServing(c.replicas...)
 	lagging, lost, client := c.replicas[0], c.replicas[1:], &session{cluster: c}
 	c.stopLedger()
 	c.stop(lagging)
@@ -92,7 +97,7 @@ func TestMajorityOfEmptyDisksIsRefused(t *testing.T) {
 	restore := c.backUpDisks(lost[0])
 	c.wipeDisk(lost...)
 	c.start(c.replicas...)
-	c.requireRefusal(sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
+	c.requireRefusal(recovery.GracePeriod+time.Second, c.replicas...)
 	c.waitForReason(replication.RefusalLostMajority, c.replicas...)
 
 	c.stop(lost[0])
@@ -116,23 +121,5 @@ func TestRunningVoterChecksItsLogAfterTheOthersRestart(t *testing.T) {
 	c.start(restored...)
 	c.setFaults(lagging, netfault.Faults{})
 	c.findLeader()
-	c.requireRefusal(sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
-}
-
-// No node can tell this from a power loss at the time of the backup (journal/bug-majority-of-lost-disks.md).
-func TestRestoredVotersDoNotContradictAClientsCheckpoint(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	restoreOld := c.backUpDuringRestart(c.replicas...)
-	c.stopLedger()
-	c.stopAll()
-	restoreOld()
-	c.start(c.replicas...)
-	var err error
-	for deadline := time.Now().Add(testTimeout); err == nil && time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if size := c.getStatus(c.replicas[0]).Size; size > 0 {
-			err = fmt.Errorf("a restored voter has signed a second log of size %d", size)
-		}
-	}
-	testutil.ExpectFailure(t, err)
+	c.requireRefusal(recovery.GracePeriod+time.Second, c.replicas...)
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -158,7 +159,7 @@ func TestVenafiRestoredClusterRefusesToServe(t *testing.T) {
 			restoreOld()
 			c.start(c.replicas...)
 			c.findLeader()
-			c.requireRefusal(sequencing.ContinuityGracePeriod+time.Second, c.replicas...)
+			c.requireRefusal(recovery.GracePeriod+time.Second, c.replicas...)
 
 			c.stopAll()
 			restoreCurrent()

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -58,57 +57,6 @@ func TestLeaderRepairsAValueThatItsSnapshotNeeds(t *testing.T) {
 		content, _ := os.ReadFile(getBlobPath(leader, value))
 		return bytes.Equal(content, value)
 	})
-}
-
-func TestOutdatedVotersContinueFromANewerDisk(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	current, outdated, client := c.replicas[0], c.replicas[1:], &session{cluster: c}
-	restoreOld := c.backUpDuringRestart(c.replicas...)
-	client.requireWrite(current, c.makeOwnerWrite("key", 1, []byte("value")))
-	c.largestView.Store(&client.views.Checkpoints[0])
-	c.stopLedger()
-	currentTerm := c.getStatus(current).Term
-	c.stopAll()
-	restoreCurrent := c.backUpDisks(current)
-	restoreOld()
-	for term := uint64(0); term <= currentTerm; {
-		c.stopAll()
-		c.start(c.replicas...)
-		leader, _ := c.findLeader()
-		term = c.getStatus(leader).Term
-	}
-
-	c.stop(current)
-	restoreCurrent()
-	c.start(current)
-	waitUntil(t, "the outdated voters serve", func() bool {
-		for _, target := range outdated {
-			if len(target.exited) == 0 {
-				continue
-			}
-			if err := c.waitForExit(target); !errors.Is(err, cluster.ErrStoreReplaced) {
-				t.Fatalf("a replica exited with %v; expected %v", err, cluster.ErrStoreReplaced)
-			}
-			c.start(target) // as Run does
-		}
-		return c.getStatus(outdated[0]).Reason == "" && c.getStatus(outdated[1]).Reason == ""
-	})
-	client.requireValue(outdated[0], "key", []byte("value"))
-}
-
-func TestStoreThatHasAdvancedIsNotReplaced(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 3, 0)
-	target, client := c.replicas[0], &session{cluster: c}
-	voter := target.running
-	outdatedHead := voter.store.GetStatus().Head
-	client.requireWrite(target, c.makeOwnerWrite("key", 1, []byte("value")))
-	waitUntil(t, "the store advances", func() bool { return voter.store.GetStatus().Head != outdatedHead })
-	if err := voter.cluster.ReplaceStore(t.Context(), voter.listPeers()[0], outdatedHead); err != nil {
-		t.Fatalf("ReplaceStore with an earlier head: %v; expected nil", err)
-	}
-	client.requireValue(target, "key", []byte("value"))
 }
 
 func TestUnlinkedSnapshotNeedsASecondReplica(t *testing.T) {

@@ -13,17 +13,10 @@ import (
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const (
-	// routeServing answers one of HeadQueries on the peer port.
-	routeServing = "/v1/server/serving"
-	// continuityQueryTimeout allows for a new connection to a distant node.
-	continuityQueryTimeout = 5 * time.Second
-	// A message above maxOneWayBytes stays off the connection that carries Raft's heartbeats.
-	maxOneWayBytes = 512 << 10
-)
+// A message above maxOneWayBytes stays off the connection that carries Raft's heartbeats.
+const maxOneWayBytes = 512 << 10
 
 type (
 	sequencingCore    = sequencing.Core[requestGroup]
@@ -47,7 +40,7 @@ type sequencer struct {
 func newSequencer(r *replica, configuration *protocol.LogConfiguration) *sequencer {
 	s := &sequencer{replica: r, startTime: time.Now(), isStepDue: make(chan struct{}, 1)}
 	s.core = sequencing.New[requestGroup](sequencing.Config{
-		Key: r.key, Identity: r.log, Configuration: configuration, Log: r.store,
+		Key: r.key, Identity: r.log, Configuration: configuration, Log: r.store, SignsUnconfirmed: r.config.SignsUnconfirmed,
 		TickInterval: r.config.TickInterval, ElectionTimeout: r.config.ElectionTimeout, MinWriteRate: r.config.MinWriteRate, Seed: rand.Uint64(),
 	}, *r.cluster.GetStatus())
 	s.status.Store(new(s.core.GetStatus()))
@@ -89,6 +82,9 @@ func (s *sequencer) run(ctx context.Context) (err error) {
 		s.mutex.Lock()
 		err = s.err
 		s.mutex.Unlock()
+		if err == nil && s.getStatus().Recovery.IsStoreObsolete {
+			err = errStoreObsolete
+		}
 	}
 	return err
 }
@@ -109,12 +105,7 @@ func (s *sequencer) update(event func(core *sequencingCore, now time.Duration)) 
 	for _, failure := range effects.Failures {
 		r.failRequests(&failure.Requests, failure.Err)
 	}
-	for _, voter := range effects.HeadQueries {
-		go s.queryVoter(voter)
-	}
-	for _, aggregator := range effects.ViewQueries {
-		go s.queryAggregator(aggregator)
-	}
+	s.startRecoveryEffects(&effects.Recovery)
 	for _, warning := range effects.Warnings {
 		r.node.Logger.Warn(warning)
 	}
@@ -165,40 +156,5 @@ func (s *sequencer) registerRoutes(peers *inbound.Server) {
 			call.Respond(nil)
 		})
 	}
-	peers.Handle(routeServing, 0, inbound.BlockingWire(s.answerServedHead))
-}
-
-func (s *sequencer) answerServedHead(context.Context, *wire.Empty) (wire.Message, error) {
-	var head protocol.TreeHead
-	if s.update(func(core *sequencingCore, _ time.Duration) { head = core.GetServedHead() }); head.Size == 0 {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "this replica does not serve")
-	}
-	return &head, nil
-}
-
-func (s *sequencer) queryVoter(voter protocol.PublicKey) {
-	var head protocol.TreeHead
-	if response, err := s.replica.callPeer(voter, routeServing, nil, continuityQueryTimeout); err != nil || wire.Decode(response, &head) != nil {
-		head = protocol.TreeHead{}
-	}
-	s.update(func(core *sequencingCore, _ time.Duration) { core.AddServedHead(voter, head) })
-}
-
-func (s *sequencer) queryAggregator(aggregator protocol.Endpoint) {
-	response, addView := s.fetchView(aggregator, protocol.RouteLargestView), (*sequencingCore).AddLargestView
-	if response == nil {
-		response, addView = s.fetchView(aggregator, protocol.RouteStoredView), (*sequencingCore).AddStoredView
-	}
-	s.update(func(core *sequencingCore, _ time.Duration) { addView(core, aggregator.PublicKey, response) })
-}
-
-// fetchView returns nil if the call fails.
-func (s *sequencer) fetchView(aggregator protocol.Endpoint, route string) *protocol.LargestViewResponse {
-	ctx, cancel := context.WithTimeout(s.replica.ctx, continuityQueryTimeout)
-	defer cancel()
-	response := new(protocol.LargestViewResponse)
-	if s.replica.node.CallSigned(ctx, s.replica.log, aggregator, route, new(wire.Empty), response) != nil {
-		return nil
-	}
-	return response
+	peers.Handle(routeServing, 0, inbound.BlockingWire(s.handleServedHead))
 }

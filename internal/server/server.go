@@ -5,6 +5,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,11 @@ import (
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	storeDirectoryName = "directory"
+	raftDirectoryName  = "raft"
 )
 
 // divergedFileName marks a data directory whose replica was outvoted on a root.
@@ -107,7 +113,7 @@ type replica struct {
 // After the end of ctx it hands over the lead and answers the admitted requests, for up to a second.
 func Run(ctx context.Context, config Config) error {
 	for {
-		if err := newReplica(config, drainTimeout).serve(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {
+		if err := newReplica(config, drainTimeout).serve(ctx); !errors.Is(err, errStoreObsolete) {
 			return err
 		}
 	}
@@ -133,9 +139,11 @@ func (r *replica) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() {
-		if err = errors.Join(err, r.close()); err == nil && r.ctx != nil && errors.Is(context.Cause(r.ctx), cluster.ErrStoreReplaced) {
-			err = cluster.ErrStoreReplaced
+		closeErr := r.close()
+		if closeErr == nil && errors.Is(err, errStoreObsolete) {
+			err = cmp.Or(r.deleteStore(), err)
 		}
+		err = errors.Join(err, closeErr)
 	}()
 	stopRefusing := r.node.PublicServer.RefuseConnections() // Verifying a large store takes many seconds.
 	err = r.open(ctx)
@@ -194,7 +202,7 @@ func (r *replica) open(ctx context.Context) error {
 }
 
 func (r *replica) openStore(ctx context.Context) (err error) {
-	options := directory.Options{Path: r.getPath("directory"), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
+	options := directory.Options{Path: r.getPath(storeDirectoryName), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
 	options.GetAgreedSize = r.agreedSize.Load
 	options.BeforeConversion = r.exemptStoredBatches
 	if r.config.ObjectStorage != nil {
@@ -221,7 +229,7 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 	}
 	r.cluster, err = cluster.Open(cluster.Options{
 		Node: r.node, Store: r.store, StateMachine: r, LogID: r.log.ID, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
-		FileSystem: r.config.fileSystem, LogPath: r.getPath("raft"), LogBytes: r.config.RaftLogBytes, AgreedHeadPath: r.getPath(agreedHeadFileName),
+		FileSystem: r.config.fileSystem, LogPath: r.getPath(raftDirectoryName), LogBytes: r.config.RaftLogBytes, AgreedHeadPath: r.getPath(agreedHeadFileName),
 	})
 	return err
 }
@@ -242,15 +250,9 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.repairValues, r.replaceOutdatedStore, r.stager.releasePins, r.pollAggregatorDisks,
+		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks,
 	) {
-		group.Go(func() error {
-			if err := task(ctx); !errors.Is(err, cluster.ErrStoreReplaced) {
-				return err
-			}
-			stop(cluster.ErrStoreReplaced) // The group keeps only its first error, and a disk error may follow.
-			return nil
-		})
+		group.Go(func() error { return task(ctx) })
 	}
 	err := errors.Join(group.Wait(), r.proofs.waitForCompletion(), r.slowCalls.Wait())
 	if cause := context.Cause(ctx); err == nil && errors.Is(cause, directory.ErrCorrupt) {

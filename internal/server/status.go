@@ -62,7 +62,7 @@ func (r *replica) getStatus() Status {
 	state, sequencer := r.cluster.GetStatus(), r.sequencer.getStatus()
 	status := Status{
 		PublicKey: r.key, Log: r.log.ID, Role: RoleReadReplica, Leader: state.Leader, Term: state.Term, Size: r.getCheckpointSize(),
-		Recovering: state.IsRecovering || !sequencer.IsContinuityChecked, Voters: state.Membership.Voters,
+		Recovering: state.IsRecovering || !sequencer.Recovery.IsCurrent, Voters: state.Membership.Voters,
 		MissingEntries: r.store.GetStatus().MissingCount, Reason: r.sequencer.getRefusal(), ConfirmedSize: r.confirmer.getStatus().ConfirmedSize,
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),

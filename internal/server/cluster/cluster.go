@@ -87,10 +87,6 @@ type Cluster struct {
 	appends *queue.Queue[replication.Append]
 	tasks   *queue.Queue[*replication.Task]
 
-	// storeMutex serializes the tasks and ReplaceStore, and guards isStoreReplaced.
-	storeMutex      sync.Mutex
-	isStoreReplaced bool
-
 	// syncedIndex is the compaction limit before the last sync of the store.
 	syncedIndex uint64
 	exportMutex sync.Mutex
@@ -143,7 +139,7 @@ func Open(options Options) (c *Cluster, err error) {
 }
 
 // ListLoops returns the functions that recover and then take part in the group until their context ends or the disk fails.
-// The caller runs them concurrently. The first error must stop the StateMachine and ReplaceStore too, because the apply loop waits for both.
+// The caller runs them concurrently. The first error must stop the StateMachine too, because the apply loop waits for it.
 func (c *Cluster) ListLoops() []func(context.Context) error {
 	return []func(context.Context) error{
 		func(ctx context.Context) error { return wait.Repeat(ctx, c.tickInterval, c.tick) },
@@ -170,6 +166,11 @@ func (c *Cluster) Propose(proposal []byte) {
 	c.update(func(now time.Duration) { c.core.Propose(now, proposal) })
 }
 
+// RaiseTerm makes a leader whose term is below minimum win a higher one.
+func (c *Cluster) RaiseTerm(minimum uint64) {
+	c.update(func(now time.Duration) { c.core.RaiseTerm(now, minimum) })
+}
+
 // Configure replaces the configured membership.
 func (c *Cluster) Configure(membership replication.Membership) {
 	c.update(func(time.Duration) { c.core.Configure(membership) })
@@ -190,7 +191,7 @@ func (c *Cluster) tick() (err error) {
 				c.core.RecordSegments(key, sentCount, lostCount)
 			}
 		}
-		c.core.SetAuditState(c.options.StateMachine.GetSequencingStatus().Audit)
+		c.core.SetAuditState(c.options.StateMachine.GetSequencingStatus().Recovery.Audit)
 		c.core.Tick(now, hasHistory)
 	})
 	c.mutex.Lock()

@@ -74,11 +74,6 @@ func (s *replicatedStore) Import(leader protocol.PublicKey) ([]byte, error) {
 			}
 		}
 	}
-	return s.finishImport(err)
-}
-
-// finishImport returns the result of Import after a transfer that ended with err.
-func (s *replicatedStore) finishImport(err error) ([]byte, error) {
 	if err != nil {
 		s.Node.Logger.Warn("snapshot transfer failed", "error", err)
 		_ = wait.Sleep(s.ctx, s.ElectionTimeout)
@@ -103,11 +98,22 @@ func (s *replicatedStore) importVerified(exporter protocol.PublicKey) (err error
 	if err != nil {
 		return err
 	}
+	defersVerification := func(offered directory.Status) bool {
+		return audit != nil && s.StateMachine.GetSequencingStatus().Recovery.DefersVerification(offered.Head.Size, audit.Saved.Size)
+	}
 	if audit == nil || !s.unlinked.hasTimedOut(exporter) {
-		return s.loadSnapshot(peer, audit, func(directory.Status) error { return nil })
+		return s.loadSnapshot(peer, audit, func(offered directory.Status) error {
+			if defersVerification(offered) {
+				return directory.ErrUnlinked
+			}
+			return nil
+		})
 	}
 	s.Node.Logger.Warn("the snapshot cannot be linked to an audited state, so a second replica must confirm its head", "saved_size", audit.Saved.Size)
 	return s.loadSnapshot(peer, nil, func(offered directory.Status) error {
+		if defersVerification(offered) {
+			return nil
+		}
 		if err := s.StateMachine.ConfirmHead(exporter, offered.Head); err != nil {
 			return fmt.Errorf("%w, and %w", directory.ErrUnlinked, err)
 		}
@@ -173,25 +179,6 @@ func (c *Cluster) answerKeepalive(ctx context.Context, _ []byte) ([]byte, error)
 		current.lastUse = time.Now()
 	}
 	return nil, nil
-}
-
-// ErrStoreReplaced says that the Raft state in memory is obsolete, so the cluster must be opened again.
-var ErrStoreReplaced = errors.New("the outdated store was replaced with that of a peer; restarting")
-
-// ReplaceStore loads a snapshot of exporter, which need not lead. It returns ErrStoreReplaced,
-// or nil if the transfer fails or the store has advanced beyond outdatedHead.
-func (c *Cluster) ReplaceStore(ctx context.Context, exporter protocol.PublicKey, outdatedHead protocol.TreeHead) error {
-	c.storeMutex.Lock()
-	defer c.storeMutex.Unlock()
-	if c.options.Store.GetStatus().Head != outdatedHead { // A slow task may have held storeMutex.
-		return nil
-	}
-	store := &replicatedStore{Options: c.options, ctx: ctx, agreed: c.agreed}
-	if metadata, err := store.finishImport(store.importVerified(exporter)); metadata == nil {
-		return err
-	}
-	c.isStoreReplaced = true
-	return ErrStoreReplaced
 }
 
 // download reads a peer's export chunk by chunk, and fetches one chunk ahead.

@@ -74,11 +74,6 @@ func (c *Cluster) runTasks(ctx context.Context) error {
 	store := &replicatedStore{Options: c.options, ctx: ctx, getStatus: c.GetStatus, agreed: c.agreed}
 	applier := replication.NewApplier(store, c.initial)
 	err := c.tasks.Consume(ctx, func(tasks []*replication.Task) error {
-		c.storeMutex.Lock()
-		defer c.storeMutex.Unlock()
-		if c.isStoreReplaced {
-			return ErrStoreReplaced
-		}
 		for _, task := range tasks {
 			if err := applier.Run(task); err != nil {
 				return err

@@ -91,6 +91,10 @@ type Status struct {
 	IsRecovering bool
 	// RecoveryRefusal says why the replica does not recover although all voters answer, or is empty.
 	RecoveryRefusal string
+	// IsAbandoned says that the replica has committed entries that the voters' log lacks, as after their restore from older disks.
+	IsAbandoned bool
+	// HasAppliedTerm says that the store has every entry before those of the current term.
+	HasAppliedTerm bool
 	// ColdStartCount grows whenever a majority of the voters is found to recover at once. The
 	// cluster then cannot prove that its log is current, also if this replica has kept running.
 	ColdStartCount uint64
@@ -161,6 +165,7 @@ func (c *Core) GetStatus() Status {
 		Term: c.state.Term, Leader: c.state.Leader, IsRecovering: c.state.IsRecovering, ShedsRequests: c.shouldShedRequests(),
 		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
 		RecoveryRefusal: c.getRecoveryRefusal(), ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
+		IsAbandoned: c.getRecoveryRefusal() == RefusalAbandoned, HasAppliedTerm: c.applied.Term == c.state.Term,
 	}
 }
 

@@ -83,7 +83,7 @@ func startGroupWithReadReplicas(t *testing.T, voterNames, readReplicaNames strin
 		config := Config{Key: key, Configured: membership, ElectionTimeout: testElectionTimeout, Log: raft.NewMemoryStorage(), Seed: g.random.Uint64()}
 		r := &testReplica{Core: New(config), group: g, getSendDelay: func() time.Duration { return 0 }, deliveryTimes: map[testConnection]time.Duration{}}
 		r.applier, g.replicas = NewApplier(r, Applied{}), append(g.replicas, r)
-		r.SetAuditState(AuditState{IsLogNew: true})
+		r.SetAuditState(AuditState{AllowsBootstrap: true})
 		r.repeat(config.GetTickInterval(), func() { r.Tick(g.now, true) })
 		r.repeat(proposalInterval, func() { r.Propose(g.now, []byte("proposal")) })
 	}

@@ -41,7 +41,7 @@ func TestClusterStartsOnlyForANewLog(t *testing.T) {
 	}{{0, true, true, true}, {0, false, false, false}, {1, true, true, false}, {1, true, false, true}} {
 		configured := Membership{Version: test.version, Voters: makeKeys("abc"), ReadReplicas: makeKeys("r")}
 		c := New(Config{Key: protocol.PublicKey{'a'}, Configured: configured, Log: raft.NewMemoryStorage()})
-		c.SetAuditState(AuditState{IsLogNew: test.isLogNew})
+		c.SetAuditState(AuditState{AllowsBootstrap: test.isLogNew})
 		c.Tick(0, true)
 		for len(c.effects.Queries) > 0 {
 			query := c.effects.Queries[0]
@@ -70,7 +70,7 @@ func TestReplicaDoesNotRecoverFromPeersOfAnotherLog(t *testing.T) {
 }
 
 func TestReplicaDoesNotJoinVotersThatLackItsCommittedEntries(t *testing.T) {
-	for commitIndex, expected := range map[uint64]string{9: "", 10: RefusalOutdatedVoters} {
+	for commitIndex, expected := range map[uint64]string{9: "", 10: RefusalAbandoned} {
 		hardState := &raftpb.HardState{Term: new(uint64(2)), Commit: &commitIndex}
 		c := New(Config{Key: protocol.PublicKey{'a'}, Configured: Membership{Voters: makeKeys("abc")}, Log: raft.NewMemoryStorage(), HardState: hardState})
 		c.Tick(0, true)
@@ -80,33 +80,6 @@ func TestReplicaDoesNotJoinVotersThatLackItsCommittedEntries(t *testing.T) {
 		}
 		if actual := c.GetStatus().RecoveryRefusal; actual != expected || (c.recovery.outcome != nil) != (expected == "") {
 			t.Errorf("commit index %d: refusal is %q and outcome is %v; expected refusal %q", commitIndex, actual, c.recovery.outcome, expected)
-		}
-	}
-}
-
-func TestReplicaAppliesItsLogForOutdatedVoters(t *testing.T) {
-	membership := Membership{Voters: makeKeys("abc"), ReadReplicas: makeKeys("r")}
-	for name, expectedCount := range map[byte]int{'r': 3, 'a': 2} {
-		log, entries := raft.NewMemoryStorage(), []*raftpb.Entry{}
-		for offset, kind := range []byte{fragmentLast, fragmentLast, fragmentLast, fragmentContinued} {
-			entries = append(entries, &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(2 + offset)), Data: []byte{kind, 1}})
-		}
-		storeAppend(t, log, Append{Reset: bootstrapPosition, Entries: entries})
-		c := New(Config{
-			Key: protocol.PublicKey{name}, Configured: membership, Log: log, Applied: Applied{Position: bootstrapPosition, MembershipIndex: 1, Membership: membership},
-			HardState: &raftpb.HardState{Term: new(uint64(2)), Commit: new(uint64(3))},
-		})
-		c.Tick(0, true)
-		state := logState{Term: 3, Leader: protocol.PublicKey{'b'}, Last: Position{3, 2}}
-		for _, query := range c.effects.Queries {
-			c.AddRecoveryAnswer(0, query, encodeCBOR(recoveryAnswer{State: state, MembershipIndex: 1, Voters: membership.Voters}))
-		}
-		entryCount := 0
-		for _, task := range c.effects.Tasks {
-			entryCount += len(task.message.GetEntries())
-		}
-		if entryCount != expectedCount || len(c.effects.Appends) > 0 {
-			t.Errorf("replica %c applies %d entries and makes %d appends; expected %d and 0", name, entryCount, len(c.effects.Appends), expectedCount)
 		}
 	}
 }

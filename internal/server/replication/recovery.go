@@ -3,7 +3,6 @@ package replication
 import (
 	"bytes"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -26,11 +25,9 @@ const QueryTimeout = time.Second
 const (
 	RefusalLostMajority = "a majority of the voters has lost its data, so no replica can prove that it has every signed entry; " +
 		"bring back their disks, or have the owner run `tallyrod migrate`"
-	RefusalOutdatedVoters = "this disk has committed entries that the voters' log lacks, and joining them would delete those; " +
-		"keep this disk and bring back the voters' current ones, or have the owner run `tallyrod migrate`"
-	RefusalConflictingStore = "this disk has applied an entry that the leader's log lacks; if the voters serve, delete this replica's data directory and restart it"
-	RefusalNoBootstrap      = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and, above membership_version 0, " +
-		"all peers show that the log is new; if all its servers are lost, have the owner run `tallyrod migrate`"
+	RefusalAbandoned   = "this disk has committed Raft entries that the voters' log lacks; the replica replaces its data once a voter serves"
+	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and the peers " +
+		"show that the log is new, or that the aggregators retain all of it; otherwise bring back a disk, or have the owner run `tallyrod migrate`"
 )
 
 // bootstrapPosition is the state of a new cluster. No log has this entry, so a replica that joins later gets a snapshot.
@@ -99,8 +96,6 @@ type recovery struct {
 	isColdStart bool
 	// awaitsFirstVoters says that a voter of a new cluster has not stored its state. It would later count as one that has lost its disk.
 	awaitsFirstVoters bool
-	// remainingEnd is the last index that applyRemainingEntries has passed to the store, or 0.
-	remainingEnd uint64
 	// conflict is an applied position at which a leader's log has another entry, or zero.
 	conflict Position
 
@@ -111,8 +106,10 @@ type recovery struct {
 
 // AuditState is what the ledger and the aggregators show about the log. The zero value shows nothing.
 type AuditState struct {
-	// IsLogNew says that they hold no checkpoint. No cluster starts otherwise.
-	IsLogNew bool
+	// AllowsBootstrap says that they hold no checkpoint, or every entry. No cluster starts otherwise.
+	AllowsBootstrap bool
+	// HoldsSignedEntries says that the server signs only what the aggregators hold, so that voters can load what they lack.
+	HoldsSignedEntries bool
 	// IsConvicted says that the log has nothing left to protect.
 	IsConvicted bool
 }
@@ -246,8 +243,6 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 	}
 	isColdStart := c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
 	switch r.refusal = c.findRecoveryRefusal(outcome.floor); {
-	case r.refusal == RefusalOutdatedVoters:
-		c.applyRemainingEntries()
 	case r.refusal != "":
 	case !outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart:
 		// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
@@ -294,55 +289,47 @@ func (c *Core) findRecoveryRefusal(floor Position) string {
 	r := &c.recovery
 	if findNewestAnswer(c.config.Key, r.answers).MembershipIndex == 0 {
 		// After a change of the voters, a peer that has not answered may be one of the previous ones.
-		if !r.audit.IsLogNew || !c.isInitialVoter() || (c.configured.Version > 0 && len(r.answers) <= len(c.configured.peers)) {
+		if !r.audit.AllowsBootstrap || !c.isInitialVoter() || (c.configured.Version > 0 && len(r.answers) <= len(c.configured.peers)) {
 			return RefusalNoBootstrap
 		}
 		return ""
 	}
 	hasEntries := slices.ContainsFunc(slices.Collect(maps.Values(r.answers)), func(answer recoveryAnswer) bool { return bootstrapPosition.IsBefore(answer.State.Last) })
-	if hasEntries && !r.audit.IsConvicted && c.hasVoterMajority(func(answer recoveryAnswer) bool {
+	canLoadEntries := r.audit.HoldsSignedEntries && (bootstrapPosition.IsBefore(floor) || r.audit.AllowsBootstrap || c.applied.Index > 0)
+	if hasEntries && !canLoadEntries && !r.audit.IsConvicted && c.hasVoterMajority(func(answer recoveryAnswer) bool {
 		return answer.State.IsRecovering && (answer.MembershipIndex == 0 || answer.HasLostState)
 	}) {
 		return RefusalLostMajority
 	}
-	// Voters that started from a backup have a later term, so their leader would replace the entries that the store has not applied.
-	if r.outcome == nil && !r.audit.IsConvicted && floor.Index < max(c.config.HardState.GetCommit(), r.remainingEnd) || c.applied.Index < r.remainingEnd {
-		return RefusalOutdatedVoters
+	if r.outcome == nil && floor.Index < c.config.HardState.GetCommit() {
+		return RefusalAbandoned
 	}
 	return ""
 }
 
-// applyRemainingEntries moves the committed entries into the store, which outdated voters copy.
-// A read replica adds the later ones, which may be signed, and which it cannot commit in an election.
-func (c *Core) applyRemainingEntries() {
-	lastIndex := c.state.Last.Index
-	if slices.Contains(c.membership.Voters, c.config.Key) || slices.Contains(c.configured.Voters, c.config.Key) {
-		lastIndex = min(lastIndex, c.config.HardState.GetCommit())
-	}
-	if c.recovery.remainingEnd > 0 || lastIndex <= c.applied.Index {
-		return
-	}
-	entries, _ := c.config.Log.Entries(c.applied.Index+1, lastIndex+1, math.MaxUint64) // The log has this range.
-	for index, entry := range slices.Backward(entries) {
-		if entry.GetType() != raftpb.EntryNormal || !bytes.HasPrefix(entry.GetData(), []byte{fragmentContinued}) {
-			c.recovery.remainingEnd = entry.GetIndex()
-			c.health.tasks.start(c.now)
-			c.effects.Tasks = append(c.effects.Tasks, &Task{message: &raftpb.Message{Type: raftpb.MsgStorageApply.Enum(), Entries: entries[:index+1]}})
-			return
+// detectConflict reports whether a MsgApp is from a log that lacks an applied entry, which Raft would never replace. Terms grow along a log.
+func (c *Core) detectConflict(message *raftpb.Message) bool {
+	positions := []Position{{message.GetLogTerm(), message.GetIndex()}}
+	for _, entry := range message.GetEntries() {
+		if entry.GetIndex() <= c.applied.Index {
+			positions = append(positions, Position{entry.GetTerm(), entry.GetIndex()})
 		}
 	}
-}
-
-// recordConflict takes a MsgApp. Raft replaces no applied entry, so after a conflict the log never reaches its floor.
-func (c *Core) recordConflict(message *raftpb.Message) {
-	if c.state.IsRecovering && message.GetTerm() >= c.state.Term && message.GetIndex() == c.applied.Index && message.GetLogTerm() != c.applied.Term {
+	if message.GetTerm() >= c.state.Term && slices.ContainsFunc(positions, func(position Position) bool {
+		return (position.Index <= c.applied.Index && position.Term > c.applied.Term) || (position.Index >= c.applied.Index && position.Term < c.applied.Term)
+	}) {
 		c.recovery.conflict = c.applied.Position
 	}
+	return c.hasConflict()
+}
+
+func (c *Core) hasConflict() bool {
+	return c.applied.Index > 0 && c.recovery.conflict == c.applied.Position
 }
 
 func (c *Core) getRecoveryRefusal() string {
-	if c.applied.Index > 0 && c.recovery.conflict == c.applied.Position {
-		return RefusalConflictingStore
+	if c.hasConflict() {
+		return RefusalAbandoned
 	}
 	return c.recovery.refusal
 }
@@ -377,6 +364,6 @@ func (c *Core) isInitialVoter() bool {
 
 // adoptTerm stores the highest term, with a vote that no candidate can use. Raft starts when that is durable.
 func (c *Core) adoptTerm(reset Position) {
-	term, commit := max(c.recovery.outcome.term, bootstrapPosition.Term), max(c.config.HardState.GetCommit(), reset.Index, c.recovery.remainingEnd)
+	term, commit := max(c.recovery.outcome.term, bootstrapPosition.Term), max(c.config.HardState.GetCommit(), reset.Index)
 	c.effects.Appends = append(c.effects.Appends, Append{Reset: reset, HardState: &raftpb.HardState{Term: &term, Vote: &c.id, Commit: &commit}})
 }

@@ -113,32 +113,6 @@ func TestReplicaGrantsNoVoteInItsRecoveredTerm(t *testing.T) {
 	}
 }
 
-// The voters start from a backup, and then get their current disks back, on which a later leader has replaced the entries.
-func TestReadReplicaThatAppliedReplacedEntriesNeverRecovers(t *testing.T) {
-	for entryTerm, expected := range map[uint64]string{2: "", 3: RefusalConflictingStore} {
-		c, leader := newRecoveringCore(t, 'r', 3), protocol.PublicKey{'b'}
-		c.config.HardState.Commit = new(uint64(2))
-		outdated, current := logState{Term: 2, Leader: leader, Last: bootstrapPosition}, logState{Term: 3, Leader: leader, Last: Position{3, 5}}
-		if c.answerRound(outdated, outdated); c.applied.Index != 4 {
-			t.Fatalf("the applied index is %d; expected 4", c.applied.Index)
-		}
-		c.answerRound(current, current)
-		entries := makeEntriesOfTerm(2, 4)
-		entries[2].Term, entries[3].Term = &entryTerm, &current.Term
-		for _, previous := range entries[:3] {
-			c.Receive(c.now, leader, RouteRaft, encodeRaftMessage(&raftpb.Message{
-				Type: raftpb.MsgApp.Enum(), From: new(getID('b')), To: &c.id, Term: &current.Term,
-				LogTerm: previous.Term, Index: previous.Index, Entries: entries[previous.GetIndex()-1:], Commit: &current.Last.Index,
-			}))
-			c.finishStorage()
-			c.finishStorage()
-		}
-		if status := c.GetStatus(); status.RecoveryRefusal != expected || status.IsRecovering != (expected != "") || (c.applied.Index == 4) != (expected != "") {
-			t.Errorf("entry of term %d: the applied index is %d and the status is %+v", entryTerm, c.applied.Index, status)
-		}
-	}
-}
-
 // Saturated cores or disks can delay each vote by more than the election timeout.
 func TestVotersWithSlowSyncsElectALeader(t *testing.T) {
 	runGroups(t, "sync", func(g *testGroup, leader *testReplica) {
@@ -150,4 +124,15 @@ func TestVotersWithSlowSyncsElectALeader(t *testing.T) {
 			g.Errorf("nothing was committed for %s", g.now-g.commitTime)
 		}
 	})
+}
+
+func TestReplicaDetectsALeaderOfAnotherHistory(t *testing.T) {
+	for previous, isAbandoned := range map[Position]bool{{2, 4}: false, {1, 2}: false, {3, 5}: false, {3, 4}: true, {3, 2}: true, {1, 4}: true} {
+		c := newRecoveringCore(t, 'r', 3)
+		c.applied.Position = Position{2, 4}
+		c.detectConflict(&raftpb.Message{Term: new(uint64(3)), LogTerm: &previous.Term, Index: &previous.Index})
+		if c.GetStatus().IsAbandoned != isAbandoned {
+			t.Errorf("after an append at %v, IsAbandoned is %t", previous, !isAbandoned)
+		}
+	}
 }

@@ -51,7 +51,7 @@ func (c *Core[Requests]) updateAvailability() {
 	if headSize > 0 && (headSize == logSize || headSize > a.headSize) {
 		a.headExpiry, a.headSize = c.now+staleHeadTimeout, headSize
 	}
-	if c.status.Refusal == "" && logSize >= c.continuity.requiredSize {
+	if c.status.Refusal == "" && logSize >= c.Recovery.GetStatus().RequiredSize {
 		a.currentLogExpiry = c.now + RequestTimeout/2
 	}
 	// A serving replica that has just fallen behind a commitment still admits requests; their ticks wait.

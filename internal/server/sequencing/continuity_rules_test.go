@@ -5,15 +5,18 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/protocol"
 )
+
+func (c *testCore) reportColdStart() {
+	cluster := c.cluster
+	cluster.ColdStartCount++
+	c.SetCluster(c.now, cluster)
+}
 
 func TestAgreedHeadIsNotSignedBeforeTheContinuityCheck(t *testing.T) {
 	c := newTestCore(t, 2, 0)
-	c.restartContinuityCheck()
+	c.reportColdStart()
 	c.receiveRoot(2, c.commit("read", new(Submission), nil))
 	c.requireOutcomes("signed [], failed [read]")
 }
@@ -21,13 +24,15 @@ func TestAgreedHeadIsNotSignedBeforeTheContinuityCheck(t *testing.T) {
 func TestLeaderProposesNothingBeforeTheContinuityCheck(t *testing.T) {
 	for _, isChecked := range []bool{false, true} {
 		c := newTestCore(t, 1, 0)
-		c.status.IsContinuityChecked = isChecked
+		if !isChecked {
+			c.reportColdStart()
+		}
 		c.Submit(0, "read", new(Submission))
 		for step := (Step{}); step.Wait == WaitNone; {
 			step = c.NextStep(0, 0, false)
 		}
 		if proposalCount := len(c.takeEffects().Proposals); (proposalCount > 0) != isChecked {
-			t.Errorf("with IsContinuityChecked %t, the leader makes %d proposals", isChecked, proposalCount)
+			t.Errorf("with IsCurrent %t, the leader makes %d proposals", isChecked, proposalCount)
 		}
 	}
 }
@@ -54,26 +59,4 @@ func TestLastingDisputeStopsTheAdmissionOfRequests(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, c.checkServing())
-}
-
-// See journal/bug-view-beyond-the-log.md.
-func TestServiceResumesAfterASignedViewBeyondTheLog(t *testing.T) {
-	c := newTestCore(t, 2, 0)
-	testutil.RequireNoError(t, c.checkServing())
-	c.requireCheckpoints(c.config.Identity.SignCheckpoint(protocol.TreeHead{Size: 1 << 40}, protocoltest.NewKey("server")))
-	testutil.ExpectFailure(t, c.checkServing())
-}
-
-// See journal/bug-restart-after-lost-aggregators.md.
-func TestRestartedVotersServeAfterTwoOfFourAggregatorsAreLost(t *testing.T) {
-	c := newTestCore(t, 2, 0)
-	testutil.RequireNoError(t, c.checkServing())
-	c.restartContinuityCheck()
-	c.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*c.config.Configuration}})
-	c.Tick(c.now)
-	for _, member := range c.config.Configuration.AggregatorGroups[0][:2] {
-		c.AddLargestView(member.PublicKey, new(protocol.LargestViewResponse))
-	}
-	c.Tick(c.now)
-	testutil.ExpectFailure(t, c.checkServing())
 }

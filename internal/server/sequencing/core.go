@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/effect"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -56,6 +57,8 @@ type Config struct {
 	MinWriteRate int
 	// UnreplayedEntries is how far the log may be ahead of idle aggregators before writes are paced. The default is 2,048.
 	UnreplayedEntries int
+	// SignsUnconfirmed is that of recovery.Config.
+	SignsUnconfirmed bool
 	// Seed must differ between the processes of one replica, because it numbers their submissions.
 	Seed uint64
 }
@@ -89,11 +92,8 @@ type Effects[Requests any] struct {
 	Agreed    []AgreedTick[Requests]
 	Failures  []Failure[Requests]
 	// IsStepDue ends the wait of the latest Step.
-	IsStepDue bool
-	// HeadQueries are the voters that are asked for their GetServedHead. The answers go to AddServedHead.
-	HeadQueries []protocol.PublicKey
-	// ViewQueries are asked on protocol.RouteLargestView. The answers go to AddLargestView.
-	ViewQueries []protocol.Endpoint
+	IsStepDue   bool
+	Recovery    recovery.Effects
 	ResendCount int
 	Warnings    effect.Warnings
 }
@@ -106,12 +106,7 @@ type Status struct {
 	AgreedSize, AgreedIndex uint64
 	// IsDisputed says that a peer has reported another root since then.
 	IsDisputed bool
-	// IsContinuityChecked says that the log is known to contain what the cluster signed before this start and before the last cold start.
-	IsContinuityChecked bool
-	// MissingHead is a signed checkpoint whose absence from the log has failed that check, or zero.
-	MissingHead protocol.TreeHead
-	// Audit goes to replication.Core.SetAuditState.
-	Audit replication.AuditState
+	Recovery   recovery.Status
 	// Refusal is why the replica does not serve, or empty.
 	Refusal string
 	// Admission applies to reads and writes while Refusal is empty.
@@ -127,6 +122,9 @@ type Status struct {
 // Core sequences the requests of one replica. Requests is the owner's description of those in one
 // submission, which the core only passes back. A Core is not safe for concurrent use.
 type Core[Requests any] struct {
+	// Recovery takes the responses to the queries of Effects.Recovery. This core passes on all its other events.
+	Recovery *recovery.Core
+
 	config Config
 	random *rand.Rand
 	now    time.Duration
@@ -143,7 +141,6 @@ type Core[Requests any] struct {
 	load         leaderLoad
 	clients      clientClasses
 	agreement    agreement[Requests]
-	continuity   continuity
 	availability availability
 
 	effects Effects[Requests]
@@ -157,14 +154,19 @@ func New[Requests any](config Config, cluster replication.Status) *Core[Requests
 	c.round = round{number: c.random.Uint64(), awaited: map[protocol.PublicKey]bool{}, responsive: map[protocol.PublicKey]bool{}, active: map[protocol.PublicKey]bool{}}
 	c.agreement.reports, c.pacer = map[uint64][]peerReport{}, newPacer(config)
 	c.availability.reportTicks = map[protocol.PublicKey]uint64{}
-	c.restartContinuityCheck()
+	c.Recovery = recovery.New(recovery.Config{
+		Key: config.Key, Identity: config.Identity, Configuration: config.Configuration, Log: config.Log, SignsUnconfirmed: config.SignsUnconfirmed,
+	})
 	c.clients.heavyExpiries = map[uint64]time.Duration{}
 	c.SetCluster(0, cluster)
 	return c
 }
 
 // GetStatus returns the current status.
-func (c *Core[Requests]) GetStatus() Status { return c.status }
+func (c *Core[Requests]) GetStatus() Status {
+	c.status.Recovery = c.Recovery.GetStatus()
+	return c.status
+}
 
 // SetCluster takes the status of the replication core. It does nothing if that is unchanged.
 func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Status) {
@@ -173,9 +175,7 @@ func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Statu
 		return
 	}
 	c.cluster, c.peers, c.members = cluster, cluster.Configured.ListPeers(c.config.Key), cluster.Membership.ListPeers(c.config.Key)
-	if cluster.IsRecovering != previous.IsRecovering || cluster.ColdStartCount != previous.ColdStartCount {
-		c.restartContinuityCheck()
-	}
+	c.Recovery.SetCluster(cluster)
 	if cluster.Term != previous.Term || cluster.Leader != previous.Leader {
 		c.submissions.queuedBytes -= c.window.reset()
 		c.resendSubmissions(true)
@@ -188,7 +188,7 @@ func (c *Core[Requests]) Tick(now time.Duration) {
 	c.resendSubmissions(false)
 	c.pacer.sampleReplay()
 	c.repeatReport()
-	c.checkContinuity()
+	c.Recovery.Tick(now)
 	c.updateAvailability()
 	c.updateAdmission()
 	c.expireClientClasses()
@@ -228,6 +228,7 @@ func isTaggedSubmission(data []byte) bool {
 // discarded, and the store must never be used again.
 func (c *Core[Requests]) TakeEffects() (Effects[Requests], error) {
 	effects := c.effects
+	effects.Recovery = c.Recovery.TakeEffects()
 	if c.effects = (Effects[Requests]{}); c.err != nil {
 		return Effects[Requests]{}, c.err
 	}

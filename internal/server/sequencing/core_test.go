@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -27,7 +29,7 @@ type testCore struct {
 	store *directory.Store
 }
 
-// newTestCore returns a core that has passed the continuity check, in a cluster of three voters.
+// newTestCore returns a core whose log is current, in a cluster of three voters.
 func newTestCore(t *testing.T, leader byte, readReplicaCount int) *testCore {
 	configuration := &protocoltest.NewGenesis(1).Log
 	identity := protocol.NewLog(configuration.Descriptor, nil)
@@ -42,7 +44,12 @@ func newTestCore(t *testing.T, leader byte, readReplicaCount int) *testCore {
 		Key: protocol.PublicKey{1}, Identity: identity, Configuration: configuration, Log: store,
 		TickInterval: testTickInterval, ElectionTimeout: time.Second,
 	}, replication.Status{Term: 2, Leader: protocol.PublicKey{leader}, Membership: membership, Configured: membership})
-	core.status.IsContinuityChecked = true
+	core.Recovery.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*configuration}})
+	core.Recovery.Tick(0)
+	for _, query := range core.Recovery.TakeEffects().Queries {
+		core.Recovery.AddComparison(query, &api.LogComparison{IsRecovered: true})
+	}
+	core.Recovery.Tick(0)
 	return &testCore{core, t, store}
 }
 
@@ -123,7 +130,7 @@ func TestHeadIsSignedOnlyAfterAPeerAgrees(t *testing.T) {
 
 func TestTicksBehindACommitmentAreHeldUntilTheLogReachesIt(t *testing.T) {
 	c := newTestCore(t, 2, 0)
-	c.requireCheckpoints(protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 3}})
+	c.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*c.config.Configuration}, Views: []contract.View{{Checkpoint: protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 3}}}}})
 	c.receiveRoot(2, c.commit("prefix", new(Submission), nil))
 	c.receiveRoot(2, c.commit("branch", new(Submission), flipBit))
 	c.requireOutcomes("signed [], failed []")
@@ -136,7 +143,7 @@ func TestReplicaThatStaysBehindACommitmentStopsAdmitting(t *testing.T) {
 	c.receiveRoot(2, c.commit("first", new(Submission), nil))
 	c.Tick(TimerInterval)
 	c.Tick(2 * TimerInterval)
-	c.requireCheckpoints(protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 100}})
+	c.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*c.config.Configuration}, Views: []contract.View{{Checkpoint: protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 100}}}}})
 	c.receiveRoot(2, c.commit("held", new(Submission), nil))
 	if c.Tick(3 * TimerInterval); c.GetStatus().Refusal != "" {
 		t.Errorf("a replica that has just fallen behind refuses: %s", c.GetStatus().Refusal)

@@ -168,7 +168,7 @@ func (c *Core[Requests]) receiveCollected(peer protocol.PublicKey, number []byte
 // several if they are large. It reports whether there were any, or any still wait.
 func (c *Core[Requests]) proposeBatches(timestampMillis uint64) (isBusy bool) {
 	s := &c.submissions
-	if !c.status.IsContinuityChecked {
+	if !c.Recovery.GetStatus().IsCurrent {
 		// A batch would fork an outdated log. The origins send their submissions again.
 		for _, encoded := range s.unproposed {
 			s.queuedBytes -= len(encoded)

@@ -201,7 +201,7 @@ func (c *Core[Requests]) releaseAgreedTicks(position int) {
 	last := a.ticks[position]
 	c.status.AgreedIndex, c.status.AgreedSize, c.status.IsDisputed = last.index, last.head.Size, false
 	maps.DeleteFunc(a.reports, func(index uint64, _ []peerReport) bool { return index <= last.index })
-	if last.head.Size < c.continuity.requiredSize {
+	if last.head.Size < c.Recovery.GetStatus().RequiredSize {
 		return // A faster replica's commitment is on the ledger. These ticks wait until a head that reaches it is agreed.
 	}
 	for _, tick := range a.ticks[:position] {
@@ -245,15 +245,10 @@ func (c *Core[Requests]) releaseTick(tick *AppliedTick[Requests]) {
 
 // findSigningRefusal returns why the replica must not sign a log of the given size, or "".
 func (c *Core[Requests]) findSigningRefusal(size uint64) string {
-	switch {
-	case c.cluster.IsRecovering:
+	if c.cluster.IsRecovering || c.cluster.IsAbandoned {
 		return cmp.Or(c.cluster.RecoveryRefusal, "recovering from a majority of the other voters with the leader, or from all voters")
-	case size < c.continuity.requiredSize:
-		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed; %s", c.continuity.requiredSize, missingCheckpointAdvice)
-	case !c.status.IsContinuityChecked:
-		return "the log is not yet shown to contain the checkpoints that the ledger and a quorum of aggregators hold"
 	}
-	return ""
+	return c.Recovery.FindRefusal(size)
 }
 
 func (c *Core[Requests]) failTick(tick *AppliedTick[Requests], err error) {

@@ -73,14 +73,3 @@ func (a *aggregator) answerBoundary() (protocol.EpochResponse, bool) {
 		ConfigurationSequence: final.getLog().LatestConfiguration().Sequence,
 	}, true
 }
-
-// answerLargestView implements member.
-func (a *aggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
-	response := new(protocol.LargestViewResponse)
-	for _, view := range a.core.Summarize(false).Views {
-		if response.View == nil || view.Size > response.View.Size {
-			response.View = &view
-		}
-	}
-	return response, a.core.GetStatus().IsRecovered
-}

@@ -22,6 +22,9 @@ func (a *aggregator) listPeerSources() (peers []logSource) {
 
 // fetchPages asks the sources that the production selector names.
 func (a *aggregator) fetchPages() {
+	if a.reloadAbandonedLog(); !a.isRunning {
+		return
+	}
 	w, demand := a.world, follow.DemandPoll
 	if tip := a.follower.tip; a.isLogBehind || (tip != nil && a.log.size < tip.getLog().LatestCommitment().Size) {
 		demand = follow.DemandMissing

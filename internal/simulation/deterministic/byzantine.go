@@ -188,11 +188,6 @@ func (b *byzantineAggregator) answerBoundary() (protocol.EpochResponse, bool) {
 	return protocol.EpochResponse{Epoch: b.acknowledgedEpoch, ConfigurationSequence: b.acknowledgedEpoch}, b.answers
 }
 
-// answerLargestView implements member.
-func (b *byzantineAggregator) answerLargestView() (*protocol.LargestViewResponse, bool) {
-	return new(protocol.LargestViewResponse), b.answers
-}
-
 // retire implements member.
 func (b *byzantineAggregator) retire([]byte) (protocol.TreeHead, bool) {
 	return protocol.TreeHead{}, b.answers

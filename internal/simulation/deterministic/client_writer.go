@@ -305,7 +305,7 @@ func (r *writer) checkEvent(event *outbox.Status) {
 // checkWrites requires that each new write of a client in the valid part of the main log applies once, in the order of the calls, and never after its refusal.
 // A victim's writes are exempt, because it acts on the proofs of another branch.
 func (w *world) checkWrites() {
-	for ; w.checkedSize < cmp.Or(w.main.invalidIndex, w.main.getSize()); w.checkedSize++ {
+	for ; w.checkedSize < cmp.Or(w.main.invalidIndex, w.main.checkpoint.Size); w.checkedSize++ {
 		write := w.main.entries[w.checkedSize].Write
 		if write == nil {
 			continue

@@ -113,6 +113,7 @@ func ignoreResponse(wire.Message, error) {}
 // checkAgreedHead requires that all proposed heads are on one valid log, which it copies to the main branch.
 // A signature on any other is evidence, whether or not somebody posts it in this run.
 func (c *cluster) checkAgreedHead(r *serverReplica, head protocol.TreeHead) (isOnLog bool) {
+	c.abandonProposals(r, head)
 	w, main := c.world, c.world.main
 	if r.replication.GetStatus().IsRecovering {
 		w.failf(Rule, "%s proposes a head of size %d during its recovery", r.name, head.Size)

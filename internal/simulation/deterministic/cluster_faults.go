@@ -69,6 +69,8 @@ type clusterFaults struct {
 	filters []*linkFilter
 	// corruptReplica is the only replica of the run that computes a wrong result, or nil.
 	corruptReplica *serverReplica
+	// restoreCount counts the restores of most voters, and abandonedCount those that have abandoned a proposal.
+	restoreCount, abandonedCount int
 	// endSize is the size of the signed log when the faults ended.
 	endSize uint64
 	// resumeSchedule continues the directed schedule, and stopSchedule abandons it. Both are nil without one.

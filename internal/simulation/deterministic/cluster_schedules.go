@@ -35,6 +35,9 @@ var directedSchedules = []directedSchedule{
 	{"wrong head without a report", 3, 0, (*director).flipUnreportedHead},
 	{"snapshot of a corrupt leader", 5, 0, (*director).exportCorruptStore},
 	{"all disks from a backup", 3, 1, (*director).restoreAllDisks},
+	{"voters restored under load", 3, 1, (*director).restoreVotersUnderLoad},
+	{"voters restored beside an isolated member", 3, 0, (*director).restoreBesideIsolatedMember},
+	{"lagging voter beside an empty one", 3, 0, (*director).restartLaggingVoterBesideEmptyOne},
 	{"most disks from a backup", 3, 0, (*director).restoreMostDisks},
 	{"voter failure during a replacement", 3, 1, (*director).failVoterDuringReplacement},
 	{"most disks empty", 3, 0, (*director).emptyMostDisks},
@@ -389,7 +392,10 @@ func (d *director) restoreAllDisks() {
 	if d.sendRequests(500); d.waitForReplay() {
 		d.swapDisks(d.replicas, disks)
 		d.partitionAudit(d.world.drawBetween(1, 8))
+		d.restoreCount++
 		d.sendRequests(8000)
+		d.waitForReplay()
 		d.swapDisks(d.replicas, disks)
+		d.restoreCount++
 	}
 }

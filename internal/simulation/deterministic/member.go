@@ -23,7 +23,7 @@ type member interface {
 	answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer))
 	answerPush(source logCopy, start uint64, respond func(*api.CosignResponse))
 	answerBoundary() (protocol.EpochResponse, bool)
-	answerLargestView() (*protocol.LargestViewResponse, bool)
+	compareLog(request api.CompareRequest) (*api.LogComparison, bool)
 	// retire takes the owner's sealed retirement and returns the last head.
 	retire(sealed []byte) (protocol.TreeHead, bool)
 }

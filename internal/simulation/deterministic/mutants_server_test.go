@@ -4,7 +4,8 @@ const (
 	recoveryPath   = "internal/server/replication/recovery.go"
 	raftPath       = "internal/server/replication/raft.go"
 	signingPath    = "internal/server/sequencing/signing.go"
-	continuityPath = "internal/server/sequencing/continuity.go"
+	continuityPath = "internal/server/recovery/core.go"
+	loadPath       = "internal/server/recovery/load.go"
 )
 
 // rootQuorumOfTwo is the rule of earlier releases. The schedules with five voters need it, because the majority rule hides their mutants.
@@ -26,7 +27,7 @@ var serverMutants = map[string]mutant{
 	}},
 	"recovery_from_the_last_disk": {NoFalseConviction, []patch{{recoveryPath, "return RefusalLostMajority", `return ""`}}},
 	"running_voter_ignores_a_cold_start": {NoFalseConviction, []patch{
-		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireCheckpoints(listCheckpoints(tip)...)", ""},
+		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireSize(head.Size)", "_ = head"},
 	}},
 	"bootstrap_of_a_known_log":   {Progress, []patch{{recoveryPath, "return RefusalNoBootstrap", `return ""`}}},
 	"vote_in_the_recovered_term": {Progress, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
@@ -48,14 +49,22 @@ var serverMutants = map[string]mutant{
 	"signature_without_a_prefix_proof": {NoFalseConviction, []patch{{signingPath, "if c.isPrefix(tick.head, last.head) {", "if true {"}}},
 	// A recovering replica applies only committed entries, so no guarantee depends on this rule alone.
 	"signature_during_recovery": {Rule, []patch{
-		{signingPath, "case c.cluster.IsRecovering:", "case false:"}, {continuityPath, " || c.cluster.IsRecovering", ""},
+		{signingPath, "c.cluster.IsRecovering || ", ""}, {continuityPath, "case c.cluster.IsRecovering:", "case c.cluster.IsRecovering && size == 0:"},
 	}},
 	"export_of_a_disputed_store": {NoFalseConviction, []patch{{signingPath, "return true, ErrDisputed", "return true, nil"}, rootQuorumOfTwo}},
 	"one_signature_check":        {NoFalseConviction, []patch{{"internal/server/sequencing/submission.go", "if !hasWrites(pending.encoded) {", "if true {"}}},
 	"signature_before_the_continuity_check": {NoFalseConviction, []patch{
-		{signingPath, "case !c.status.IsContinuityChecked:", "case false:"}, {"internal/server/sequencing/round.go", "if !c.status.IsContinuityChecked {", "if false {"},
+		{continuityPath, "return c.status.Refusal", `return ""`}, {"internal/server/sequencing/round.go", "if !c.Recovery.GetStatus().IsCurrent {", "if false {"},
 	}},
 	"signature_behind_a_known_checkpoint": {NoFalseConviction, []patch{
-		{continuityPath, "index < 0 && ", ""}, {continuityPath, "max(c.continuity.requiredSize, checkpoint.Size)", "min(0, checkpoint.Size)"},
+		{continuityPath, "c.catchUp(size)\n", "true\n"}, {continuityPath, "max(c.status.RequiredSize, size)", "min(0, size)"},
 	}},
+
+	"restore_loads_nothing":             {Progress, []patch{{loadPath, "c.effects.Proposal = wire.Encode(&load)", ""}}},
+	"restore_without_values":            {Rule, []patch{{loadPath, "record.CheckValue() == nil", "true"}}},
+	"restore_keeps_the_term":            {Progress, []patch{{loadPath, "case c.cluster.Term < proposedSize:", "case false:"}}},
+	"restore_of_the_longest_log":        {Progress, []patch{{loadPath, "return slices.Contains(holders, node) || slices.Contains(shorter, node)", "return true"}}},
+	"obsolete_store_stays":              {Progress, []patch{{continuityPath, "c.servedHead.Size > 0 && !c.isConvicted()", "false"}}},
+	"snapshot_must_have_the_saved_head": {Progress, []patch{{continuityPath, "!s.IsCurrent && size < savedSize", "false"}}},
+	"member_keeps_an_abandoned_branch":  {Progress, []patch{{"internal/store/follow/abandoned.go", "!isSaved && checkpointSize < size", "false"}}},
 }

@@ -77,13 +77,13 @@ func (r *serverReplica) start() {
 	r.sequencing = sequencing.New[[]*serverRequest](sequencing.Config{
 		Key: r.key, Identity: w.identity, Configuration: &w.genesis.Log, Log: r,
 		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
-		MinWriteRate: w.plan.minWriteRate, UnreplayedEntries: w.plan.unreplayedEntries,
+		MinWriteRate: w.plan.minWriteRate, UnreplayedEntries: w.plan.unreplayedEntries, SignsUnconfirmed: w.plan.signsUnconfirmed,
 	}, r.replication.GetStatus())
 	r.cosigning = cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, SigningKey: serverKey, Log: r})
 	r.cosigning.SetSignsUnconfirmed(w.plan.signsUnconfirmed)
 	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})
 	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
-		r.replication.SetAuditState(r.sequencing.GetStatus().Audit)
+		r.replication.SetAuditState(r.sequencing.GetStatus().Recovery.Audit)
 		r.update(func() { r.replication.Tick(r.getNow(), true) })
 		r.update(func() { r.sequencing.Tick(r.getNow()) })
 		r.updateCosigning(func() { r.cosigning.Tick(r.getNow()) })
@@ -274,21 +274,10 @@ func (r *serverReplica) startSequencingEffects(effects *sequencing.Effects[[]*se
 			request.respond(nil, failure.Err)
 		}
 	}
-	for _, key := range effects.HeadQueries {
-		voter := r.cluster.findReplica(key)
-		call(w, r.process, voter.process, func() (protocol.TreeHead, bool) { return voter.sequencing.GetServedHead(), true }, func(head protocol.TreeHead) {
-			r.update(func() { r.sequencing.AddServedHead(key, head) })
-		})
-	}
-	for _, aggregator := range effects.ViewQueries {
-		target := w.findMember(aggregator.PublicKey)
-		call(w, r.process, target.getProcess(), target.answerLargestView, func(response *protocol.LargestViewResponse) {
-			r.update(func() { r.sequencing.AddLargestView(aggregator.PublicKey, response) })
-		})
-	}
 	for _, proposal := range effects.Proposals {
 		r.update(func() { r.replication.Propose(r.getNow(), proposal) })
 	}
+	r.startRecoveryEffects(&effects.Recovery)
 }
 
 // scheduleRound makes the next call of NextStep no later than dueMillis.

@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -43,6 +44,10 @@ func (r *serverReplica) performStep(step *sequencing.Step) {
 // Commit implements replication.Store.
 func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
 	if r.metadata = metadata; proposal == nil {
+		return nil
+	}
+	if recovery.IsLoad(proposal) {
+		r.applyLoad(index, proposal)
 		return nil
 	}
 	batch, err := sequencing.DecodeBatch(proposal)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -39,7 +40,7 @@ func (r *serverReplica) downloadSnapshot(exporters []protocol.PublicKey, exporte
 		case !isDecided:
 			w.scheduleOn(r.process, 25, poll)
 		case isFollower && (applied.ClusterID != own.ClusterID || applied.Term != own.Term || applied.Index <= must(replication.DecodeApplied(r.metadata)).Index),
-			err != nil && !exporter.verifyBatches(snapshot, applied.Position):
+			err != nil && (!exporter.verifyBatches(snapshot, applied.Position) || !r.acceptsLink(snapshot, exporter.savedHead)):
 			fail(true)
 		default:
 			if r.download = snapshot; errors.Is(err, sequencing.ErrDisputed) {
@@ -80,10 +81,18 @@ func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.
 	}
 	expected := (&serverDisk{entries: snapshot.entries[:begin]}).openStore(w.identity)
 	for _, proposal := range proposals[firstProposal:] {
+		if recovery.IsLoad(proposal.Data) {
+			return false
+		}
 		batch := must(sequencing.DecodeBatch(proposal.Data))
 		w.applyWrites(expected, batch.Writes)
 		expected.appendEntry(protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}, expected.getRecord())
 	}
-	isLinked := r.savedHead.Size == 0 || exported.contains(r.savedHead, size)
-	return isLinked && begin <= agreedSize && expected.getHead(expected.getSize()) == exported.getHead(size)
+	return begin <= agreedSize && expected.getHead(expected.getSize()) == exported.getHead(size)
+}
+
+// acceptsLink reports whether snapshot contains the saved head, or may be compared with it later.
+func (r *serverReplica) acceptsLink(snapshot *serverDisk, saved protocol.TreeHead) bool {
+	size := uint64(len(snapshot.entries))
+	return saved.Size == 0 || snapshot.openStore(r.world.identity).contains(saved, size) || new(r.sequencing.GetStatus().Recovery).DefersVerification(size, saved.Size)
 }

@@ -3,6 +3,8 @@ package deterministic
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 )
 
@@ -55,13 +57,80 @@ func (d *director) restoreMostDisks() {
 	}
 }
 
-// runOnDisks restarts replaced with disks and heals the network. After 5 s every replica gets the disk back that it had.
+// runOnDisks restarts replaced with disks and heals the network. Voters that sign unconfirmed heads get their previous disks back after 5 s.
 func (d *director) runOnDisks(replaced []*serverReplica, disks []serverDisk) {
 	current := d.listDisks()
 	d.swapDisks(replaced, disks)
+	d.restoreCount++
 	d.split()
-	d.sendRequests(5000)
-	d.swapDisks(d.replicas, current)
+	if d.sendRequests(5000); d.world.plan.signsUnconfirmed {
+		d.waitForReplay()
+		d.swapDisks(d.replicas, current)
+	}
+}
+
+// restoreVotersUnderLoad twice gives the voters empty disks, or backups of one time, while batches are in flight.
+func (d *director) restoreVotersUnderLoad() {
+	w := d.world
+	for range 2 {
+		disks := d.listDisks()
+		if !w.plan.signsUnconfirmed && w.drawChance(0.3) {
+			clear(disks)
+		}
+		d.sendWrites(w.drawBetween(100, 1500))
+		if w.plan.signsUnconfirmed && !d.waitForReplay() {
+			return
+		}
+		d.restoreVoters(func(r *serverReplica) serverDisk { return disks[slices.Index(d.replicas, r)] })
+		d.sleep(400)
+		d.waitUntil(8000, func() bool { return d.findLaggingReplica() == "" })
+	}
+}
+
+// restoreBesideIsolatedMember leaves one member with the longest log on an abandoned branch, and then restores the voters again.
+func (d *director) restoreBesideIsolatedMember() {
+	w, disks := d.world, d.listDisks()
+	if w.plan.signsUnconfirmed || w.byzantine != nil {
+		return
+	}
+	selectDisk := func(r *serverReplica) serverDisk { return disks[slices.Index(d.replicas, r)] }
+	for _, a := range w.aggregators[1:] {
+		w.crashProcessFor(a.process, 1600)
+	}
+	d.sendWrites(1500)
+	w.crashProcessFor(w.aggregators[0].process, 6000)
+	d.restoreVoters(selectDisk)
+	d.sleep(w.drawBetween(4000, 6000))
+	d.restoreVoters(selectDisk)
+}
+
+// restartLaggingVoterBesideEmptyOne leaves the last saved entry only in the leader's Raft log, beyond its stored commit index. Both followers need its snapshot.
+func (d *director) restartLaggingVoterBesideEmptyOne() {
+	w, leader := d.world, d.leader
+	d.split(d.followers[1])
+	d.sendRequests(2500)
+	d.sleep(1100)
+	synced := leader.disk
+	leader.sendLocalRead()
+	d.waitUntil(12000, func() bool { return leader.savedHead.Size > uint64(len(synced.entries)) })
+	if applied := must(replication.DecodeApplied(synced.metadata)); applied.Index >= leader.disk.raftBase.Index {
+		w.crashProcessFor(leader.process, 1)
+		leader.disk.entries, leader.disk.metadata = synced.entries, synced.metadata
+		leader.disk.hardState = &raftpb.HardState{Term: leader.disk.hardState.Term, Vote: leader.disk.hardState.Vote, Commit: &applied.Index}
+		w.crashProcessFor(d.followers[1].process, 1)
+		d.replaceDisk(d.followers[0], serverDisk{}, 1)
+	}
+}
+
+// sendWrites has a random replica take a write every few milliseconds.
+func (d *director) sendWrites(durationMillis uint64) {
+	w := d.world
+	for range durationMillis / 25 {
+		if r := drawElement(w.random, d.replicas...); r.isRunning {
+			r.sendLocalWrite(w.newWrite(r.store.getRecord().GetVersion() + 1))
+		}
+		d.sleep(w.drawBetween(10, 40))
+	}
 }
 
 func (d *director) listDisks() (disks []serverDisk) {

@@ -30,6 +30,8 @@ var EntryTiming = Timing{PollMillis: 50, HedgeMillis: 100}
 type Progress struct {
 	// SavedSize is that of the final saved head. TrustedSize is the latest that Auditor.WaitForTrustedHead would return.
 	SavedSize, TrustedSize uint64
+	// Saved is the final saved head.
+	Saved protocol.TreeHead
 	// CommittedSize is that of the latest commitment, final or not.
 	CommittedSize uint64
 	// IsBehind says that a signed checkpoint has been beyond the log for a while.
@@ -142,7 +144,7 @@ func (f *Follower) followEntries(ctx context.Context) error {
 		}
 		if f.store.NeedsInitialState() {
 			_ = wait.Sleep(ctx, listingRetryInterval) // The loop checks ctx.
-		} else if err := f.replayEntries(ctx); !errors.Is(err, ErrPruned) {
+		} else if err := f.replayEntries(ctx); !errors.Is(err, ErrPruned) && !errors.Is(err, errAbandoned) {
 			return err
 		}
 	}
@@ -154,6 +156,7 @@ func (f *Follower) replayEntries(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return f.entries.Run(ctx) })
 	group.Go(func() error { return f.replayPushed(ctx) })
+	group.Go(func() error { return f.watchBranch(ctx) })
 	return group.Wait()
 }
 

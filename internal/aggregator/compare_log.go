@@ -1,0 +1,29 @@
+package aggregator
+
+import (
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// compareLog handles api.RouteCompareLog, with which a restarted server finds and loads the entries that it lacks.
+func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison {
+	audited, stored := a.status.Load(), a.log.Store.GetStatus()
+	response := &api.LogComparison{IsRecovered: audited.IsRecovered, FirstIndex: stored.FirstIndex, Size: stored.Head.Size, View: stored.Checkpoint}
+	if audited.LargestView.Size > response.View.Size {
+		response.View = audited.LargestView
+	}
+	if prefix, err := a.log.HeadAt(min(request.Size, response.Size)); err == nil && prefix.Size > 0 {
+		response.Prefix = prefix
+	}
+	if !request.WithPage || request.Size >= response.Size {
+		return response
+	}
+	// The second page has a certificate in place of a large value that this node lacks.
+	for _, entries := range []protocol.EntriesRequest{{Start: request.Size, WithValues: true}, {Start: request.Size, WithInlineValues: true}} {
+		if page, err := a.log.AnswerPage(&api.PageRequest{EntriesRequest: entries, AcceptsProposal: true}, protocol.Checkpoint{}, protocol.Proposal{}); err == nil {
+			response.Page = page
+			break
+		}
+	}
+	return response
+}

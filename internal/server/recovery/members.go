@@ -1,0 +1,152 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// aggregator is the state of the queries of one aggregator.
+type aggregator struct {
+	// response is that of the latest successful query, or nil. Its View is verified.
+	response     *api.LogComparison
+	responseTime time.Duration
+	// page has the verified entries of response.
+	page Load
+	// firstSequence is the least of a query whose response still counts.
+	firstSequence uint64
+	nextQueryTime time.Duration
+	hasFailed     bool
+}
+
+func (c *Core) listGroups() []protocol.AggregatorGroup {
+	if c.tip != nil {
+		return c.tip.ConfigurationAt(c.tip.OpenEpoch).AggregatorGroups
+	}
+	return c.config.Configuration.AggregatorGroups
+}
+
+func (c *Core) listAggregators(endpoints []protocol.Endpoint) (nodes []*aggregator) {
+	for _, endpoint := range endpoints {
+		if c.aggregators[endpoint.PublicKey] == nil {
+			c.aggregators[endpoint.PublicKey] = &aggregator{firstSequence: c.queryCount + 1}
+		}
+		nodes = append(nodes, c.aggregators[endpoint.PublicKey])
+	}
+	return nodes
+}
+
+func (c *Core) queryAggregators(size uint64) {
+	for groupIndex, group := range c.listGroups() {
+		for index, node := range c.listAggregators(group) {
+			if c.now < node.nextQueryTime || c.isLoadPending(size) {
+				continue
+			}
+			request := api.CompareRequest{Size: size, WithPage: groupIndex == 0 && c.canLoad()}
+			if node.nextQueryTime = c.now + QueryTimeout; c.status.IsCurrent || request.WithPage {
+				node.nextQueryTime = c.now + monitorInterval
+			}
+			c.queryCount++
+			c.effects.Queries = append(c.effects.Queries, Query{group[index], request, c.queryCount})
+		}
+	}
+}
+
+// AddComparison takes the response to a Query, or nil if the call failed. It keeps and modifies response.
+func (c *Core) AddComparison(query Query, response *api.LogComparison) {
+	node := c.aggregators[query.To.PublicKey]
+	if node == nil || query.sequence < node.firstSequence {
+		return
+	}
+	if node.hasFailed = response == nil; !c.status.IsCurrent && c.status.Refusal == RefusalUnchecked {
+		node.nextQueryTime = 0
+	}
+	if response == nil {
+		return
+	}
+	if c.config.Identity.VerifyCheckpoint(response.View) != nil {
+		response.View = protocol.Checkpoint{}
+	}
+	c.requireSize(response.View.Size)
+	node.response, node.responseTime, node.firstSequence = response, c.now, query.sequence
+	node.page = c.verifyPage(query.Request.Size, response.Page)
+}
+
+// isContained reports whether the replica's log contains that of node.
+func (c *Core) isContained(node *aggregator) bool {
+	return node.response.Prefix.Size == node.response.Size && !c.lacksHead(node.response.Prefix)
+}
+
+// isConflicting reports whether node holds another branch.
+func (c *Core) isConflicting(node *aggregator) bool {
+	own, err := c.config.Log.HeadAt(node.response.Prefix.Size)
+	return err == nil && own.Size > 0 && own != node.response.Prefix
+}
+
+func (c *Core) isRecent(node *aggregator) bool { return c.now < node.responseTime+responseLifetime }
+
+// listResponders returns the members of group 0 that have responded and satisfy matches.
+func (c *Core) listResponders(matches func(*aggregator) bool) []*aggregator {
+	return slices.DeleteFunc(c.listAggregators(c.listGroups()[0]), func(node *aggregator) bool { return node.response == nil || !matches(node) })
+}
+
+// hasQuorum reports whether 2f+1 recovered members satisfy matches, so that one of them is honest and holds every confirmed entry.
+// An aggregator cannot recover in a ledger outage, so f+1 recovered ones suffice if every member does.
+func (c *Core) hasQuorum(matches func(*aggregator) bool) bool {
+	group, members, recoveredCount := c.listGroups()[0], c.listResponders(matches), 0
+	for _, node := range members {
+		if node.response.IsRecovered {
+			recoveredCount++
+		}
+	}
+	return recoveredCount >= group.Quorum() || (recoveredCount > len(group)-group.Quorum() && len(members) == len(group))
+}
+
+// preventsQuorum reports whether over f members have recently satisfied matches.
+func (c *Core) preventsQuorum(matches func(*aggregator) bool) bool {
+	group := c.listGroups()[0]
+	return len(c.listResponders(func(node *aggregator) bool { return c.isRecent(node) && matches(node) })) > len(group)-group.Quorum()
+}
+
+// canStartEmpty reports whether the log is new, or the members can provide all of it.
+func (c *Core) canStartEmpty() bool {
+	if c.status.RequiredSize == 0 {
+		return c.hasQuorum(c.isRecent)
+	}
+	sources := c.listResponders(func(node *aggregator) bool {
+		return node.response.FirstIndex == 0 && node.response.Size >= c.status.RequiredSize
+	})
+	return !c.config.SignsUnconfirmed && len(sources) > 0 && c.hasQuorum(c.isRecent)
+}
+
+// listSources returns the members that have provided the entry at index.
+func (c *Core) listSources(index uint64) []*aggregator {
+	return c.listResponders(func(node *aggregator) bool { return node.page.Start.Size == index && len(node.page.Entries) > 0 })
+}
+
+// isSplitAt reports whether members have provided entries at index, and over f members conflict with each.
+func (c *Core) isSplitAt(index uint64) bool {
+	sources := c.listSources(index)
+	return len(sources) > 0 && !slices.ContainsFunc(sources, func(source *aggregator) bool {
+		return !c.preventsQuorum(func(node *aggregator) bool {
+			return c.isConflicting(node) || (slices.Contains(sources, node) && !slices.Equal(node.page.Entries[0], source.page.Entries[0]))
+		})
+	})
+}
+
+func (c *Core) findMembersRefusal(size uint64) string {
+	switch {
+	case c.preventsQuorum(c.isConflicting) && (!c.status.IsCurrent || !c.config.SignsUnconfirmed):
+		return RefusalSplit
+	case c.status.IsCurrent:
+		return ""
+	case c.isSplitAt(size):
+		return RefusalSplit
+	case c.preventsQuorum(func(node *aggregator) bool { return node.response.FirstIndex > size }) &&
+		len(c.listResponders(func(node *aggregator) bool { return node.response.FirstIndex <= size && size < node.response.Size })) == 0:
+		return RefusalPruned
+	}
+	return RefusalUnchecked
+}
