@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
@@ -30,7 +31,7 @@ func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
 	name := storage.ListObjects(protocol.HashBytes([]byte(lost)).String())[0]
 	loseObject := func() {
 		c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
-		c.restartServers(func(*server.Config) {}) // It empties the caches.
+		injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultKill, Role: deployment.RoleServer, Count: 3, Duration: time.Second}) // It empties the caches.
 	}
 	loseObject()
 	c.expectItem(reader, "demo/lost", 1, lost) // The servers have fetched it from the aggregators.
