@@ -25,7 +25,7 @@ type observedBlock struct {
 }
 
 func getLogState(state api.State) *contract.LogState {
-	return state.(*contract.State).FindGeneration(0)
+	return &state.(*contract.State).Logs[0]
 }
 
 func (b *observedBlock) getLog() *contract.LogState { return getLogState(b.state) }

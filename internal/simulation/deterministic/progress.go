@@ -73,8 +73,8 @@ func (w *world) findMissingProgress() string {
 		return "no read from the honest server is confirmed"
 	case w.retirement != nil && !final.Retired:
 		return "the log is not retired"
-	case w.retirement != nil && w.cheater != nil && w.supersededSize == 0:
-		return "the successor is not registered"
+	case w.retirement != nil && w.retirement.successor.findMissingVerdict() != "":
+		return w.retirement.successor.findMissingVerdict()
 	}
 	return cmp.Or(w.findMissingConviction(), w.findLaggingNode())
 }

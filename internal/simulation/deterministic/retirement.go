@@ -16,6 +16,8 @@ type retirement struct {
 	// postingSlot is the first in which the retirement is posted.
 	postingSlot  uint64
 	isCollecting bool
+	// successor is nil until its registration is final.
+	successor *successor
 }
 
 func addRetirement(w *world) *retirement {
@@ -27,13 +29,16 @@ func addRetirement(w *world) *retirement {
 func (r *retirement) start() { r.isCollecting = false }
 
 func (r *retirement) tick() {
+	if r.successor == nil && r.world.supersededSize > 0 {
+		r.successor = startSuccessor(r.world)
+	}
 	switch w := r.world; {
 	case w.step%stepsPerSlot != 0 || w.getSlot() < w.plan.retirementSlot || r.isCollecting:
 	case r.lastHeads == nil:
 		r.collectLastHeads()
 	case w.getSlot() >= r.postingSlot && !w.observer.getFinal().getLog().Retired:
 		w.submitTransactions(r.process, [][]byte{r.sealed})
-	case w.getSlot() >= r.postingSlot && w.cheater != nil && w.supersededSize == 0:
+	case w.getSlot() >= r.postingSlot && w.supersededSize == 0:
 		r.registerSuccessor()
 	}
 }

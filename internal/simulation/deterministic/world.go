@@ -170,13 +170,29 @@ func newWorld(seed uint64, options Options) *world {
 	w.contract = contract.NewWithLimits(w.genesis, signatureCache, w.plan.contractLimits)
 	w.tracef("seed %d: %+v", seed, w.plan)
 	w.countEvent("finality " + string(w.plan.finality))
-	w.network.cutCounts = map[link]int{}
 	for index := range w.plan.validatorCount {
 		w.validators = append(w.validators, newValidator(w, index, index < w.plan.faultyValidatorCount))
 	}
 	for index := range w.plan.faultyValidatorCount {
 		w.validators = append(w.validators, newValidator(w, index, true))
 	}
+	w.addLogNodes()
+	if w.plan.replacedCount > 0 {
+		addOwner(w)
+	}
+	if w.plan.retirementSlot > 0 {
+		w.retirement = addRetirement(w)
+	}
+	for _, p := range w.network.processes {
+		w.startProcess(p)
+	}
+	w.observer = newObserver(w)
+	return w
+}
+
+// addLogNodes adds the provider and the aggregators of w.identity.
+func (w *world) addLogNodes() {
+	w.network.cutCounts = map[link]int{}
 	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
 	w.mutations, w.cheatedEpochs, w.stagingChecks = map[protocol.Hash]*mutation{}, map[uint64]bool{}, newStagingChecks()
 	if w.plan.isProviderHonest() {
@@ -194,17 +210,6 @@ func newWorld(seed uint64, options Options) *world {
 			w.aggregators = append(w.aggregators, newAggregator(w, index))
 		}
 	}
-	if w.plan.replacedCount > 0 {
-		addOwner(w)
-	}
-	if w.plan.retirementSlot > 0 {
-		w.retirement = addRetirement(w)
-	}
-	for _, p := range w.network.processes {
-		w.startProcess(p)
-	}
-	w.observer = newObserver(w)
-	return w
 }
 
 // findAggregator returns the correct aggregator with key, or nil for the faulty one.
