@@ -43,6 +43,9 @@ func newByzantineAggregator(w *world) *byzantineAggregator {
 	if w.plan.withholdsFromWitnesses {
 		b.lies = lies{answers: true, postsBundles: true, postsOK: true}
 	}
+	if w.plan.cheat.withholdsCheckpoints {
+		b.lies = lies{answers: true}
+	}
 	if w.plan.isolatesAggregator {
 		b.lies = lies{answers: true, postsBundles: true, postsOverdue: true}
 	}

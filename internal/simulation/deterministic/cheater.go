@@ -32,6 +32,8 @@ type cheat struct {
 	releasesLog bool
 	// commitsOld renews the last commitment before the cheat in every epoch.
 	commitsOld bool
+	// withholdsCheckpoints serves the entries after the start of the cheat only under proposals.
+	withholdsCheckpoints bool
 	// discardsValue never serves the value of one write.
 	discardsValue bool
 	// commitsOnLosingBranch shows a commitment to the side branch only to the losers of a ledger fork.
@@ -217,11 +219,11 @@ func (s *cheater) getSource(index int) (source logCopy, isServed bool) {
 	case s.isTargeted[index] && s.cheat.withholds:
 		return logCopy{}, false
 	case s.isTargeted[index] && s.cheat.splitsAggregators:
-		return s.side.getCopy(), true
+		return s.serveBranch(s.side), true
 	case s.released != nil:
 		return *s.released, true
 	}
-	return s.world.main.getCopy(), true
+	return s.serveBranch(s.world.main), true
 }
 
 // serve implements endpoint. With full knowledge, the adversary recognizes every probe.

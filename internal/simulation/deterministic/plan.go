@@ -151,6 +151,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
 		return p
 	}
+	if workload == WorkloadProposals {
+		p.applyProposalSchedule(&proposalSchedules[random.IntN(len(proposalSchedules))], random)
+		return p
+	}
 	if workload == WorkloadConfirmation {
 		p.selectConfirmationTactics(random)
 		return p

@@ -24,6 +24,8 @@ const (
 	WorkloadAudit Workload = "audit"
 	// WorkloadHandover replaces aggregators during ledger outages, forks and losses of disks.
 	WorkloadHandover Workload = "handover"
+	// WorkloadProposals has a provider that collects cosignatures and withholds its checkpoints.
+	WorkloadProposals Workload = "proposals"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.

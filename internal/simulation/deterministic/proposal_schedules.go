@@ -1,0 +1,105 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// proposalSchedule is an auditSchedule of a provider that shows the aggregators only proposals, and renews its last commitment.
+type proposalSchedule struct {
+	auditSchedule
+	hasFaultyAggregator bool
+}
+
+var proposalSchedules = []proposalSchedule{
+	{auditSchedule{"confirmed write without a checkpoint", "old commitment", (*adversary).confirmWrite}, false},
+	{auditSchedule{"proposal beyond the window", "old commitment", (*adversary).proposePaddedLog}, false},
+	{auditSchedule{"power loss after a view above the checkpoint", "old commitment", (*adversary).crashAfterMatchedView}, false},
+	{auditSchedule{"disk losses between two proposed branches", "split aggregators", (*adversary).proposeForkToEmptyDisks}, false},
+	{auditSchedule{"confirmation beside another proposed branch", "split aggregators", (*adversary).confirmWrite}, true},
+}
+
+// applyProposalSchedule starts no client, because its attestation would bring the aggregators a checkpoint.
+func (p *plan) applyProposalSchedule(schedule *proposalSchedule, random *rand.Rand) {
+	p.applyAuditSchedule(&schedule.auditSchedule, random)
+	p.cheat.withholdsCheckpoints, p.cheat.commitsOld = true, true
+	p.hasFaultyAggregator, p.faultKinds, p.clientRate = schedule.hasFaultyAggregator, nil, 0
+}
+
+// serveBranch returns what an aggregator may read of b.
+func (s *cheater) serveBranch(b *branch) logCopy {
+	source := b.getCopy()
+	if s.cheat.withholdsCheckpoints {
+		source.checkpoint, source.proposal = s.oldCheckpoint, s.world.identity.SignProposal(b.checkpoint.TreeHead, serverKey)
+	}
+	return source
+}
+
+// confirmBranch proposes b, and checks its head as a confirmed operation if a quorum has cosigned it in time. It then calls onFinished.
+func (s *cheater) confirmBranch(b *branch, onFinished func()) {
+	w, confirmed := s.world, &operation{view: b.checkpoint, startMillis: s.world.nowMillis}
+	s.pushLog()
+	w.schedule(2, func() {
+		if len(s.collectCosignatures(b, confirmed.view.TreeHead, &w.genesis.Log)) >= aggregatorQuorum {
+			w.countEvent("confirmation of a proposal")
+			w.checkConfirmedOperation(&client{process: s.process}, confirmed)
+		}
+		onFinished()
+	})
+}
+
+// confirmWrite gets a write confirmed at any time in the next half epoch.
+func (d *adversary) confirmWrite() {
+	w := d.world
+	w.schedule(w.drawBetween(1, epochBlocks/2*stepsPerSlot), func() {
+		w.signRequest(w.main, &serverRequest{write: &protocol.WriteRequest{Writes: w.newWrite(w.main.getRecord().Version + 1)}})
+		w.cheater.confirmBranch(w.main, func() {})
+	})
+}
+
+func (d *adversary) proposePaddedLog() {
+	w := d.world
+	w.cheater.confirmBranch(w.main, func() {
+		w.main.padTo(w.main.getSize() + paddingEntries)
+		w.readBranch(w.main, decoyKey)
+	})
+}
+
+func (d *adversary) crashAfterMatchedView() {
+	w := d.world
+	w.cheater.confirmBranch(w.main, func() {
+		d.attestToAll([]protocol.Observation{*must(new(w.main.getCopy()).ObserveState(decoyKey))})
+		for _, a := range w.aggregators {
+			w.crashProcess(a.process, 0)
+		}
+	})
+}
+
+func (d *adversary) proposeForkToEmptyDisks() {
+	w := d.world
+	w.cheater.confirmBranch(w.main, func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
+}
+
+// moveToSideBranch gives each of aggregators an empty disk and the side branch, once the previous one cosigns again.
+func (s *cheater) moveToSideBranch(aggregators []*aggregator) {
+	w := s.world
+	if len(aggregators) == 0 {
+		s.confirmBranch(s.side, func() {})
+		return
+	}
+	a := aggregators[0]
+	s.isTargeted[a.index] = true
+	w.crashProcessFor(a.process, 1)
+	a.replaceStorage(newAggregatorStorage())
+	w.scheduleMillis(2, s.pushLog)
+	var waitForCosignature func()
+	waitForCosignature = func() {
+		if a.suspension == "" && a.cosignature != nil {
+			s.moveToSideBranch(aggregators[1:])
+		} else {
+			w.schedule(1, waitForCosignature)
+		}
+	}
+	w.schedule(1, waitForCosignature)
+}
