@@ -1,5 +1,7 @@
 # Large values outside the ordered path
 
+[Availability certificates](availability-certificates.md) have replaced this design.
+
 **Decision.** Every replica syncs a value over 32 KiB before its write is submitted, and the batch has a reference that expires at a log size.
 If any replica does not store it, the value goes through Raft as before. The code is in `server/value_copies.go` and `directory/pin.go`.
 

@@ -50,7 +50,7 @@ func TestRaftLogErrorDuringAFetchStopsTheReplica(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	target := c.replicas[2]
-	c.restoreDiskWithoutValue(t, target)
+	c.restoreDiskWithoutValue(target)
 	c.blockInboundRoutes(c.replicas[:2], routeFetchValue)
 	c.waitUntilServing(c.replicas[:2]...)
 	var hasFailed atomic.Bool

@@ -53,7 +53,7 @@ func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string)
 }
 
 // restoreDiskWithoutValue stops restored with a disk that lacks a referenced value, and returns the value's key.
-func (c *testCluster) restoreDiskWithoutValue(t *testing.T, restored *testReplica) string {
+func (c *testCluster) restoreDiskWithoutValue(restored *testReplica) string {
 	client, origin := &session{cluster: c}, c.replicas[0]
 	c.stop(restored)
 	restore := c.backUpDisks(restored)
@@ -71,7 +71,7 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	client, restored := &session{cluster: c}, c.replicas[2]
-	key := c.restoreDiskWithoutValue(t, restored)
+	key := c.restoreDiskWithoutValue(restored)
 	var firstFetchTime atomic.Pointer[time.Time]
 	var snapshotCount atomic.Int32
 	restored.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
@@ -91,7 +91,7 @@ func TestRestoredVoterServesWhileAValueIsUnavailable(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	restored := c.replicas[2]
-	key := c.restoreDiskWithoutValue(t, restored)
+	key := c.restoreDiskWithoutValue(restored)
 	c.blockInboundRoutes(c.replicas[:2], routeFetchValue)
 	c.start(restored)
 	err := errors.New("the voter does not serve within 5 s while one value is unavailable")
