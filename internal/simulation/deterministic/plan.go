@@ -76,6 +76,8 @@ type plan struct {
 	withholding             withholding
 	// In retirementSlot the owner retires the log, and in listingSlot every aggregator loads a listing, unless they are 0.
 	retirementSlot, listingSlot uint64
+	// stopsRetiredServers crashes every replica just after the owner has collected the last heads.
+	stopsRetiredServers bool
 
 	tactics []tactic
 	// auditSchedule, if set, replaces the random faults.
@@ -152,7 +154,7 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		return p
 	}
 	if workload == WorkloadProposals {
-		p.applyProposalSchedule(&proposalSchedules[random.IntN(len(proposalSchedules))], random)
+		p.drawProposalSchedule(random)
 		return p
 	}
 	if workload == WorkloadConfirmation {

@@ -20,6 +20,17 @@ var proposalSchedules = []proposalSchedule{
 	{auditSchedule{"confirmation beside another proposed branch", "split aggregators", (*adversary).confirmWrite}, true},
 }
 
+// drawProposalSchedule selects one of proposalSchedules, or an honest provider that leaves a confirmed head uncommitted.
+func (p *plan) drawProposalSchedule(random *rand.Rand) {
+	if index := random.IntN(len(proposalSchedules) + 1); index < len(proposalSchedules) {
+		p.applyProposalSchedule(&proposalSchedules[index], random)
+		return
+	}
+	p.loadHonestProvider()
+	p.stopsRetiredServers, p.retirementSlot, p.faultSlots = true, epochBlocks+random.Uint64N(epochBlocks), 6*epochBlocks
+	p.isolatesVictim, p.replicaRequestRate = false, 0.2
+}
+
 // applyProposalSchedule starts no client, because its attestation would bring the aggregators a checkpoint.
 func (p *plan) applyProposalSchedule(schedule *proposalSchedule, random *rand.Rand) {
 	p.applyAuditSchedule(&schedule.auditSchedule, random)

@@ -66,8 +66,21 @@ func (r *retirement) collectLastHeads() {
 			w.tracef("the owner has last heads of sizes %d, %d and %d", heads[0].Size, heads[1].Size, heads[2].Size)
 			w.countEvent("retirement")
 			w.checkLastHeads()
+			if w.plan.stopsRetiredServers {
+				r.postingSlot = w.getSlot()
+				w.scheduleMillis(400, r.stopServers)
+			}
 		}
 	})
+}
+
+// stopServers takes the honest provider away before it has committed to its last checkpoint, and until the log is frozen.
+func (r *retirement) stopServers() {
+	const downtimeSlots = 3 * epochBlocks
+	r.world.countEvent("stopped servers of a retired log")
+	for _, replica := range r.world.cluster.replicas {
+		r.world.crashProcess(replica.process, downtimeSlots)
+	}
 }
 
 // checkLastHeads requires that one of the last heads, from which the owner builds the successor, contains each confirmed operation.
