@@ -31,4 +31,4 @@ A backup can hold an uncommitted batch that a later leader replaced, or a branch
 
 ## Measured
 
-`go test ./cmd/tallyrod -v -run RestoredVotersResume -voter-restores 33`, with 8 concurrent writers on 4 shared cores. After 29 restores from disks that were about 0.1 to 1.1 s old, service resumed in 0.5 to 1.2 s. After 3 starts from empty disks it took 0.7 to 2.7 s. None split the members, all 8,246 or more confirmed writes were read back, and nobody was convicted.
+`go test ./cmd/tallyrod -v -run RestoredVotersResume -voter-restores 34`, with 8 concurrent writers on 4 shared cores. After 30 restores from disks that were about 0.1 to 1.1 s old, service resumed in 0.7 to 1.4 s. After 4 starts from empty disks it took 0.6 to 2.1 s. None split the members, all of the over 7,400 confirmed writes were read back, and nobody was convicted.
