@@ -50,12 +50,12 @@ var validatorPeerRequests = map[string]requestBuilder{"/v1/ledger/message": (*pe
 
 // serverPeerRequests lists the fields of each request whose type is unexported.
 var serverPeerRequests = map[string]requestBuilder{
-	"/v1/server/final-state": joinFields(), "/v1/server/retention": joinFields(),
-	"/v1/server/serving": joinFields(), "/v1/raft/snapshot-keepalive": joinFields(),
-	"/v1/server/prefix": joinFields(new(protocol.TreeHead)), "/v1/raft/proposals": joinFields(new(uintField), new(uintField), new(uintField)),
-	"/v2/server/pin-value": joinFields(new(protocol.WriteWithValue)), "/v1/server/fetch-value": joinFields(new(protocol.Write)),
-	"/v1/server/renew-pin": joinFields(new(protocol.Write), new(uintField)),
-	"/v1/server/history": func(s *peerSender) []byte {
+	"/v4/server/final-state": joinFields(), "/v4/server/retention": joinFields(),
+	"/v4/server/serving": joinFields(), "/v4/raft/snapshot-keepalive": joinFields(),
+	"/v4/server/prefix": joinFields(new(protocol.TreeHead)), "/v4/raft/proposals": joinFields(new(uintField), new(uintField), new(uintField)),
+	"/v2/server/pin-value": joinFields(new(protocol.WriteWithValue)), "/v4/server/fetch-value": joinFields(new(protocol.Write)),
+	"/v4/server/renew-pin": joinFields(new(protocol.Write), new(uintField)),
+	"/v4/server/history": func(s *peerSender) []byte {
 		const storageVersion = 1
 		return append([]byte{storageVersion}, joinFields(new(uintField), new(uintField), new(uintField))(s)...)
 	},
@@ -234,7 +234,6 @@ func TestLongPeerPortsSurviveBoundaryMessages(t *testing.T) {
 }
 
 func TestBoundaryMessagesCoverEveryRoute(t *testing.T) {
-	const unservedRoute = "/v1/server/pin-value" // Only the second release serves it.
 	routePattern, declaredRoutes := regexp.MustCompile(`[rR]oute\w* += "(/v\d/[^"]+)"`), map[string]bool{}
 	for _, root := range []string{"../../internal", "../../protocol"} {
 		testutil.RequireNoError(t, filepath.WalkDir(root, func(path string, _ fs.DirEntry, err error) error {
@@ -252,7 +251,7 @@ func TestBoundaryMessagesCoverEveryRoute(t *testing.T) {
 		t.Fatalf("the source declares the routes %v; expected %s among them", declaredRoutes, protocol.RouteRead)
 	}
 	for route := range declaredRoutes {
-		if requestTypes[route] == nil && serverPeerRequests[route] == nil && validatorPeerRequests[route] == nil && route != unservedRoute {
+		if requestTypes[route] == nil && serverPeerRequests[route] == nil && validatorPeerRequests[route] == nil {
 			t.Errorf("no boundary message is generated for route %s", route)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // RouteFinalState gives a peer that starts during a ledger outage this node's latest final block.
-const RouteFinalState = "/v1/aggregator/final-state" // peerRequest without a payload, api.FinalState
+const RouteFinalState = "/v4/aggregator/final-state" // peerRequest without a payload, api.FinalState
 
 // peerStateInterval is how long a starting node waits for the validators before it asks its peers, and the period of those requests.
 const peerStateInterval = time.Second

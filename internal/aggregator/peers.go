@@ -18,8 +18,8 @@ import (
 // configuration has no other address; signatures authenticate the request
 // and, through node.Node.CallSigned, the response.
 const (
-	RouteGossip  = "/v1/aggregator/gossip"  // peerRequest with audit.Gossip, empty
-	RouteSummary = "/v1/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
+	RouteGossip  = "/v4/aggregator/gossip"  // peerRequest with audit.Gossip, empty
+	RouteSummary = "/v4/aggregator/summary" // peerRequest with a flag that asks for all views, audit.Summary
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 )
 
 // RouteCosign is a route of an aggregator of group 0.
-const RouteCosign = "/v1/cosign" // CosignRequest, CosignResponse
+const RouteCosign = "/v4/cosign" // CosignRequest, CosignResponse
 
 // PageRequest is a request of protocol.RouteEntries. Without AcceptsProposal it has the encoding of its EntriesRequest.
 type PageRequest struct {

@@ -6,7 +6,7 @@ import (
 )
 
 // RouteCompareLog is a route of an aggregator, which signs the response.
-const RouteCompareLog = "/v1/compare-log" // CompareRequest, LogComparison
+const RouteCompareLog = "/v4/compare-log" // CompareRequest, LogComparison
 
 // CompareRequest asks how an aggregator's log relates to a replica's log of Size entries.
 type CompareRequest struct {

@@ -8,7 +8,7 @@ import (
 )
 
 // RouteStage is a route of an aggregator's public port and of a server's peer port.
-const RouteStage = "/v1/stage" // StageRequest, StageResponse
+const RouteStage = "/v4/stage" // StageRequest, StageResponse
 
 // MaxCertificateBytes bounds an encoded Certificate.
 const MaxCertificateBytes = 1 << 10

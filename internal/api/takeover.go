@@ -6,7 +6,7 @@ import (
 )
 
 // RouteTakeover is the route on which a server or an aggregator proves that a later configuration has taken over.
-const RouteTakeover = "/v1/takeover" // TakeoverRequest, TakeoverResponse
+const RouteTakeover = "/v4/takeover" // TakeoverRequest, TakeoverResponse
 
 // TakeoverRequest has the sequence of the configuration that is active for the caller.
 type TakeoverRequest struct {

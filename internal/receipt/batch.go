@@ -7,7 +7,7 @@ import (
 
 // RouteBatch is a route of the server. It takes a BatchRequest and returns a BatchResponse,
 // inside a protocol.ConfirmedResponse if the request has TakesConfirmation.
-const RouteBatch = "/v1/read-batch"
+const RouteBatch = "/v4/read-batch"
 
 // Limits of a batch, which has at most protocol.MaxRequestKeys keys.
 const (

@@ -17,7 +17,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const routeFinalState = "/v1/server/final-state"
+const routeFinalState = "/v4/server/final-state"
 
 // FindAudit implements cluster.StateMachine. The ledger and the exporter are both asked for
 // the final state, which carries its own proof, so an outage of the ledger does not skip the check.

@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	routeHistory = "/v1/server/history"
+	routeHistory = "/v4/server/history"
 	// routeRetention returns Config.Retention in CBOR.
-	routeRetention = "/v1/server/retention"
+	routeRetention = "/v4/server/retention"
 	// backfillTimeout is that of transport.Peer.Download.
 	backfillTimeout = 20 * time.Second
 	// backfillWarningDelay is how long every peer may fail before that is logged.

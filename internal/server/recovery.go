@@ -18,9 +18,9 @@ import (
 
 const (
 	// routeServing handles one of recovery.Effects.HeadQueries on the peer port.
-	routeServing = "/v1/server/serving"
+	routeServing = "/v4/server/serving"
 	// routePrefix takes a TreeHead, and returns the head of the peer's log at that size, or its last one if that is smaller.
-	routePrefix = "/v1/server/prefix"
+	routePrefix = "/v4/server/prefix"
 	// recoveryQueryTimeout allows for a new connection to a distant node, and recoveryPageTimeout for a page from every member at once.
 	recoveryQueryTimeout = 5 * time.Second
 	recoveryPageTimeout  = 2 * time.Minute

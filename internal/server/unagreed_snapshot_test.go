@@ -40,7 +40,7 @@ func checkMiscomputedSnapshotIsRefused(t *testing.T, damageDisk func(*testCluste
 	c.waitUntilListening(corrupt)
 	c.waitUntilListening(lagging)
 	c.setFaults(corrupt, faults)
-	c.setFaults(lagging, netfault.Faults{BlockedInboundRoutes: []string{"/v1/raft/message", cluster.RouteSnapshot}})
+	c.setFaults(lagging, netfault.Faults{BlockedInboundRoutes: []string{"/v4/raft/message", cluster.RouteSnapshot}})
 	c.start(importer)
 	c.waitUntilListening(importer)
 	waitUntil(t, "the importer starts its third attempt", func() bool {

@@ -15,7 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const routeFetchValue = "/v1/server/fetch-value" // protocol.Write, the value
+const routeFetchValue = "/v4/server/fetch-value" // protocol.Write, the value
 
 func (r *replica) registerValueRoutes(peers *inbound.Server) {
 	peers.Handle(api.RouteStage, protocol.MaxMessageBytes, inbound.Blocking(r.stager.handleStage))

@@ -29,8 +29,8 @@ import (
 
 const (
 	// RouteSnapshot exports a store with the batches that no quorum has agreed on.
-	RouteSnapshot          = "/v1/raft/snapshot"
-	routeSnapshotKeepalive = "/v1/raft/snapshot-keepalive"
+	RouteSnapshot          = "/v4/raft/snapshot"
+	routeSnapshotKeepalive = "/v4/raft/snapshot-keepalive"
 )
 
 // StateMachine turns committed proposals into changes of the store.

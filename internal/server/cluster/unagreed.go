@@ -21,7 +21,7 @@ import (
 // A snapshot without an agreed root needs the batches since the last agreed one. This file finds both.
 
 const (
-	routeProposals = "/v1/raft/proposals"
+	routeProposals = "/v4/raft/proposals"
 	// maxPageProposals bounds a proposalsPage, which also ends at snapshotChunkBytes.
 	maxPageProposals = 1 << 16
 )

@@ -9,7 +9,7 @@ import (
 )
 
 // RouteQuorum takes Effects.Announcement on the peer port.
-const RouteQuorum = "/v1/server/quorum"
+const RouteQuorum = "/v4/server/quorum"
 
 const (
 	announcementInterval = 100 * time.Millisecond

@@ -18,13 +18,13 @@ import (
 
 // Routes on the peer port. Their version is that of the messages.
 const (
-	RouteRaft   = "/v1/raft/message"
-	RouteFanout = "/v1/raft/relay"
-	RouteReport = "/v1/raft/report"
+	RouteRaft   = "/v4/raft/message"
+	RouteFanout = "/v4/raft/relay"
+	RouteReport = "/v4/raft/report"
 	// RouteProbe takes messages that should not wait behind the others.
-	RouteProbe = "/v1/raft/probe"
+	RouteProbe = "/v4/raft/probe"
 	// RouteRecovery takes a Query. The other routes take a Message.
-	RouteRecovery = "/v1/raft/recovery"
+	RouteRecovery = "/v4/raft/recovery"
 )
 
 const maxTickInterval = 25 * time.Millisecond

@@ -23,17 +23,17 @@ import (
 // Routes on the peer port.
 const (
 	// RouteVerify takes a submission whose writes only its origin has verified.
-	RouteVerify = "/v1/server/verify"
+	RouteVerify = "/v4/server/verify"
 	// RoutePropose takes a submission that has no writes, or whose writes two replicas have verified.
-	RoutePropose = "/v1/server/propose"
+	RoutePropose = "/v4/server/propose"
 	// RouteCollect asks a replica to submit the requests that it has admitted.
-	RouteCollect = "/v1/server/collect"
+	RouteCollect = "/v4/server/collect"
 	// RouteCollected follows those submissions on the same connection.
-	RouteCollected = "/v1/server/collected"
+	RouteCollected = "/v4/server/collected"
 	// RouteRoot takes the head that a replica has computed for a batch.
-	RouteRoot = "/v1/server/root"
+	RouteRoot = "/v4/server/root"
 	// RouteLightClients takes an empty message, which says that its sender has light clients.
-	RouteLightClients = "/v1/server/light-clients"
+	RouteLightClients = "/v4/server/light-clients"
 )
 
 // Log is the replica's stored log. It may grow during a call to the core.
