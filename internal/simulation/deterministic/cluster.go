@@ -166,7 +166,7 @@ func (c *cluster) findLaggingReplica() string {
 			return r.name + " does not have its configured role"
 		}
 	}
-	return ""
+	return c.findAbandonedMember()
 }
 
 func (r *serverReplica) traceStatus(warnings []string) {

@@ -83,6 +83,9 @@ func (a *aggregator) compareLog(request api.CompareRequest) (*api.LogComparison,
 	if response.IsRecovered = status.IsRecovered; status.LargestView.Size > response.View.Size {
 		response.View = status.LargestView
 	}
+	if response.Page != nil && a.world.drawChance(0.2) {
+		clear(response.Page.Values) // It is repairing them.
+	}
 	return response, true
 }
 
@@ -140,8 +143,13 @@ func (c *cluster) abandonProposals(r *serverReplica, head protocol.TreeHead) {
 	w.main.checkpoint, w.branches[0] = main.checkpoint, w.main
 }
 
-// isSplitReported reports whether no quorum of correct aggregators can cosign the leader's log, and the leader says so.
-func (c *cluster) isSplitReported() bool {
-	leader := c.findLeader()
-	return c.abandonedCount > 0 && leader != nil && leader.sequencing.GetStatus().Refusal == recovery.RefusalSplit
+// findAbandonedMember describes a running aggregator that still holds an abandoned branch, or returns "".
+func (c *cluster) findAbandonedMember() string {
+	main := c.world.main
+	for _, a := range c.world.aggregators {
+		if a.isRunning && a.log.size > 0 && !main.contains(a.log.branch.getHead(a.log.size), main.getSize()) {
+			return a.name + " holds an abandoned branch"
+		}
+	}
+	return ""
 }
