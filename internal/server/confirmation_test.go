@@ -133,21 +133,30 @@ func TestUnconfirmedViewIsConfirmedOnceAQuorumCosigns(t *testing.T) {
 func TestStreamCarriesSmallValuesOnly(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
-	var valueLengths sync.Map
+	var streamedValues sync.Map
 	c.aggregators[0].inspect.Store(new(func(request *api.CosignRequest) {
 		page := request.Page
 		if _, err := page.Proof.Verify(page.GetProposal().Head); err != nil && len(page.Entries) > 0 {
 			t.Errorf("page from index %d: %v", request.Start, err)
 		}
 		for offset, entry := range page.Entries {
-			valueLengths.Store(fmt.Sprintf("%d %x", request.Start+uint64(offset), []byte(entry)), len(page.Values[offset]))
+			streamedValues.Store(fmt.Sprintf("%d %x", request.Start+uint64(offset), []byte(entry)), bytes.Clone(page.Values[offset]))
 		}
 	}))
-	for valueBytes, expected := range map[int]int{10: 10, directory.MaxInlineValueBytes + 1: 0} {
-		holder := (&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite(fmt.Sprint(valueBytes), 1, make([]byte, valueBytes)))
-		waitUntil(t, fmt.Sprintf("the entry is streamed with %d value bytes", expected), func() bool {
-			actual, _ := valueLengths.Load(fmt.Sprintf("%d %x", holder.Index, wire.Encode(&holder.Entry)))
-			return actual == expected
+	for _, value := range [][]byte{make([]byte, 10), make([]byte, directory.MaxInlineValueBytes+1)} {
+		holder := (&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite(fmt.Sprint(len(value)), 1, value))
+		var streamed []byte
+		waitUntil(t, "the entry is streamed", func() bool {
+			stored, found := streamedValues.Load(fmt.Sprintf("%d %x", holder.Index, wire.Encode(&holder.Entry)))
+			streamed, _ = stored.([]byte)
+			return found
 		})
+		if len(value) > directory.MaxInlineValueBytes {
+			if certificate, err := api.DecodeCertificate(streamed); err != nil || certificate.ValueBytes != uint64(len(value)) {
+				t.Errorf("the stream has %d bytes with error %v; expected the certificate of a value of %d bytes", len(streamed), err, len(value))
+			}
+		} else if !bytes.Equal(streamed, value) {
+			t.Errorf("the stream has value %x; expected %x", streamed, value)
+		}
 	}
 }
