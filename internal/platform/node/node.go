@@ -55,8 +55,8 @@ type Node struct {
 	notReadyReason   atomic.Pointer[string] // nil when ready
 	filter           TrafficFilter          // nil outside a devnet
 
-	mutex                sync.RWMutex
-	peers                map[protocol.PublicKey]*transport.Peer
+	mutex                               sync.RWMutex
+	peers                               map[protocol.PublicKey]*transport.Peer
 	clients, httpClients, uploadClients []*transport.Client
 }
 

@@ -82,7 +82,7 @@ func (o *Options) buildDescription(block *portBlock) (deployment.Description, er
 	}
 	description := deployment.Description{
 		Name: "devnet", Devnet: true, Settings: o.Settings,
-		Validators:       newMembers(validatorCount), Servers: newMembers(serverCount), ReadReplicas: newMembers(o.ReadReplicaCount),
+		Validators: newMembers(validatorCount), Servers: newMembers(serverCount), ReadReplicas: newMembers(o.ReadReplicaCount),
 	}
 	for range groupCount {
 		description.AggregatorGroups = append(description.AggregatorGroups, newMembers(cmp.Or(o.AggregatorGroupSize, aggregatorGroupSize)))
