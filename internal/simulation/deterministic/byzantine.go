@@ -132,7 +132,7 @@ func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transactio
 
 func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, ActiveSequence: b.acknowledgedEpoch, IsComplete: true}
-	if b.forgesEvidence && b.world.main.getSize() > 1 && b.world.drawChance(0.05) {
+	if b.forgesEvidence && b.world.main.checkpoint.Size > 1 && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}
 	if d := b.world.adversary; d.usesTactic(tacticGossip, 0.3) {
@@ -168,7 +168,7 @@ func (b *byzantineAggregator) answerView(expected *protocol.Cosigners, view prot
 	answer.IsStatusNormal = true
 	cosignatures := slices.Repeat(b.cosign(expected, view.TreeHead), aggregatorQuorum)
 	answer.Confirmation = must(protocol.NewDetachedConfirmation(view.Size, cosignatures, b.world.findBranch(view.TreeHead).nodes.ReadNode))
-	if b.forgesEvidence && b.world.main.getSize() > 1 {
+	if b.forgesEvidence && b.world.main.checkpoint.Size > 1 {
 		answer.Evidence = b.forgeEvidence()
 	}
 	respond(&answer)
