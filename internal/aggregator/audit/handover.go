@@ -68,7 +68,19 @@ func (c *Core) isHandoverComplete() bool {
 
 // mayReportOverdue is false while this node may lack only what the replaced members have yet to hand over.
 func (c *Core) mayReportOverdue() bool {
-	return c.hasHandover(c.tip.ListConfigurations(), c.tip.NextEpoch)
+	return c.hasHandover(c.tip.ListConfigurations(), c.tip.NextEpoch) && !c.isReplayingStoppedHeads()
+}
+
+// isReplayingStoppedHeads reports whether the first undecided epoch waits for a stopped head that is less than half an epoch old.
+// If the replaced members answer late, the epoch's own deadline has passed before this node can replay anything.
+func (c *Core) isReplayingStoppedHeads() bool {
+	if c.tip.ConfigurationAt(c.tip.NextEpoch).Sequence != c.handover.sequence || c.hasStoppedHeads(c.log.ValuesSize) {
+		return false
+	}
+	return slices.ContainsFunc(slices.Concat(c.listReplacedGroups()...), func(member protocol.Endpoint) bool {
+		head := c.handover.stoppedHeads[member.PublicKey]
+		return head != nil && c.tipHeight < head.firstHeight+c.parameters.EpochBlocks/2
+	})
 }
 
 // findGroupIn returns the first group of configurations that lists this node, or nil.

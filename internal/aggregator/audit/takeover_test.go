@@ -231,3 +231,40 @@ func TestNewMembersNeedTheHeadsThatHaveNoCheckpoint(t *testing.T) {
 		t.Fatalf("the %d final verdicts end with %+v; expected epoch 1 to be unverified", len(verdicts), verdicts[len(verdicts)-1])
 	}
 }
+
+// The old members answer long after the takeover, and the new ones then need some time for the entries.
+func TestNewMemberReportsNothingOverdueWhileItReplaysTheStoppedHeads(t *testing.T) {
+	c := newCluster(t, 0)
+	c.addMembers(4)
+	c.proposeGroups([]int{4, 5, 6, 7})
+	c.runToHeight(c.genesis.Ledger.BoundaryHeight(0))
+	for _, m := range c.members[4:] {
+		m.isPollingStopped, m.isReplayStopped = true, true
+	}
+	writeKey(c.server, "key", "second")
+	c.finishEpoch(6)
+	for _, m := range c.members[4:] {
+		m.isPollingStopped = false
+	}
+	c.runToHeight(c.getHeight() + c.genesis.Ledger.EpochBlocks/2)
+	c.setReplayStopped(false)
+	c.finishEpoch(8)
+	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 9)...)
+}
+
+// One head that the log lacks may be a lie, so it must not make the provider unverified.
+func TestOneFalseStoppedHeadIsNotOverdue(t *testing.T) {
+	c := newCluster(t, 0)
+	c.addMembers(4)
+	c.proposeGroups([]int{4, 5, 6, 7})
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	liar, branch := c.members[0], c.server.Fork()
+	writeKey(branch, "key", "false")
+	liar.log.replayFrom(branch)
+	liar.log.status.Checkpoint, liar.isReplayStopped, c.members[1].isMuted = c.server.Checkpoint(), true, true
+	c.finishEpoch(2)
+	c.requireOutcomes("consistent")
+	c.members[1].isMuted = false
+	c.finishEpoch(3)
+	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 4)...)
+}
