@@ -74,9 +74,10 @@ func (d *Delivery) GetGroup() protocol.AggregatorGroup {
 // every view is matched, because the aggregators otherwise need the receipts, and only without an outlier.
 func (d *Delivery) ReceiveRelayed(relayed *protocol.RelayedAcknowledgments) {
 	// The relay asks the group in force, which may be a later one than the client's lower bound of the epoch selects.
+	// In the window that starts a configuration's first epoch, the replaced group still acknowledges for the previous one.
 	for index := range d.log.Configurations {
 		attempt := *d
-		if attempt.configuration = &d.log.Configurations[index]; attempt.configuration.Sequence < d.configuration.Sequence {
+		if attempt.configuration = &d.log.Configurations[index]; d.log.findCosigningConfiguration(attempt.configuration.Sequence) == nil {
 			continue
 		}
 		if attempt.receiveRelayedOfGroup(relayed); attempt.IsCovered {

@@ -102,3 +102,18 @@ func TestUnmatchedAttestationIsNeverDeferred(t *testing.T) {
 		expectEqual(t, "immediate deliveries after "+step.name, len(deliveries), step.expectedCount)
 	}
 }
+
+func TestReplacedGroupCoversOnlyInItsSuccessorsFirstEpoch(t *testing.T) {
+	for epoch, expected := range map[uint64]bool{1: true, 2: false} {
+		h := newHarness(t, session.Config{})
+		h.readConfirmed()
+		h.advanceClock(2 * time.Second)
+		h.FinishBoundaryQuery(h.now, h.collectRequests().BoundaryQuery, nil)
+		h.advanceClock(10 * time.Second)
+		delivery, next := takeFirst(t, &h.collectRequests().Deliveries), h.genesis.Log
+		next.Sequence, next.FirstEpoch, next.AggregatorGroups = 1, 1, []protocol.AggregatorGroup{make(protocol.AggregatorGroup, 4)}
+		h.GetLog().Epoch, h.GetLog().Configurations = epoch, []protocol.LogConfiguration{h.genesis.Log, next}
+		h.relayAcknowledgments(delivery, protocol.ViewMatched, 0, 0, 0, 0)
+		expectEqual(t, "IsCovered", delivery.IsCovered, expected)
+	}
+}

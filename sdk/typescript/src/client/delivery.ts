@@ -12,7 +12,7 @@ import {
 } from "../protocol/attestation.js";
 import { describeError, getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
-import { type Endpoint, getQuorum, selectGroup } from "../protocol/configuration.js";
+import { type Endpoint, getQuorum, selectGroup, type LogConfiguration } from "../protocol/configuration.js";
 import { findCoveringEpoch, isClosedToViews } from "../protocol/contract.js";
 import { SeedKey } from "../protocol/signature.js";
 import type { Context } from "./context.js";
@@ -112,13 +112,27 @@ export class Delivery {
   /** Counts only the acknowledgments that match every view, because the aggregators otherwise need the receipts. */
   async #collectFromRelay(): Promise<Acknowledgment[] | undefined> {
     const { network } = this.context;
-    const { id, ledger } = network.genesis;
+    const { ledger } = network.genesis;
     if (this.#attestation.log !== network.log.id) return undefined;
     const timeoutMs = Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4);
     const response = await network.callRelay(this.scope, "/v1/relay/attest", encode(Attestation, this.#attestation), timeoutMs);
     await network.waitForRecentStatus(this.scope);
-    const [configuration, successor] = network.listConfigurations(this.#attestation.log);
-    if (!configuration) return undefined;
+    // In the window that starts a configuration's first epoch, the replaced group still acknowledges for the previous one.
+    const configurations = network.listTrustedConfigurations(this.#attestation.log);
+    for (const [index, configuration] of configurations.entries()) {
+      const selected = await this.#selectRelayed(response, configuration, configurations[index + 1]);
+      if (selected) return selected;
+    }
+    return undefined;
+  }
+
+  async #selectRelayed(
+    response: Uint8Array,
+    configuration: LogConfiguration,
+    successor?: LogConfiguration,
+  ): Promise<Acknowledgment[] | undefined> {
+    const { network } = this.context;
+    const { id } = network.genesis;
     const group = selectGroup(configuration, this.#attestation.client);
     const knownSequence = network.configuration.sequence;
     const valid = new Map<Endpoint, Acknowledgment>();

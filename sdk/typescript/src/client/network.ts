@@ -247,6 +247,11 @@ export class Network {
     return configurations.filter((_, index) => (configurations[index + 1]?.firstEpoch ?? Infinity) > epoch);
   }
 
+  /** Also returns the configuration that was in force in the previous epoch. */
+  listTrustedConfigurations(logId: Hex): LogConfiguration[] {
+    return this.listConfigurations(logId, this.#epoch - 1);
+  }
+
   /** Returns the aggregators of a log in force, then the scheduled ones. */
   listAggregators(logId: Hex): Endpoint[] {
     const members = this.listConfigurations(logId).flatMap(({ aggregatorGroups }) => this.nodes.orderEndpoints(aggregatorGroups.flat()));
@@ -260,7 +265,7 @@ export class Network {
 
   /** Returns the configuration with `sequence`, unless it was replaced before the previous epoch: all its aggregators may then be faulty. */
   findTrustedConfiguration(sequence: number): LogConfiguration | undefined {
-    return this.listConfigurations(this.log.id, this.#epoch - 1).find((configuration) => configuration.sequence === sequence);
+    return this.listTrustedConfigurations(this.log.id).find((configuration) => configuration.sequence === sequence);
   }
 
   /** Reports whether `confirmation` confirms `view`. */
