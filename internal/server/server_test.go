@@ -224,7 +224,7 @@ func (c *testCluster) dialLedger() *rpc.Client {
 
 func TestCommitmentsCrossChecksAndLedgerOutage(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 0, dropProbes, signUnconfirmed)
+	c := startCluster(t, 3, 0, dropProbes)
 	ledger, client := c.dialLedger(), &session{cluster: c}
 	leader, followers := c.findLeader()
 	// The leader signs no root between the two writes, so the first view needs a cross-check.

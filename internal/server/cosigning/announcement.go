@@ -41,7 +41,7 @@ func (a *announcement) Code(c *wire.Codec) {
 	wire.List(c, (*[]protocol.Cosignature)(&a.quorum), protocol.MaxGroupSize)
 }
 
-// failover decides whether a follower streams. While the leader announces a partition from the aggregators, every
+// failover decides whether a follower streams. While the leader announces a partition from the aggregators or a stalled head, every
 // follower probes them. Of those that reach 2f+1 and do not lag, the one with the least key streams.
 type failover struct {
 	// partitionExpiry ends the leader's partition, and standbyExpiry the stream of a follower with a lesser key.
@@ -50,6 +50,17 @@ type failover struct {
 	reachableExpiry time.Duration
 	// sizeSamples has this replica's agreed size at the latest timer intervals, oldest first.
 	sizeSamples [sizeSampleCount]uint64
+	// leaderSize is the leader's agreed size, and stalledCount counts its consecutive announcements of it while this replica was ahead.
+	leaderSize   uint64
+	stalledCount int
+}
+
+// detectStall takes the leader's agreed size. It reports whether the leader has stopped agreeing on heads, as when no root report reaches it.
+func (f *failover) detectStall(leaderSize uint64) bool {
+	if f.stalledCount++; leaderSize != f.leaderSize || leaderSize >= f.sizeSamples[0] {
+		f.leaderSize, f.stalledCount = leaderSize, 0
+	}
+	return f.stalledCount >= int(announcementLifetime/announcementInterval)
 }
 
 func (f *failover) addSizeSample(size uint64) {
@@ -64,14 +75,14 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 		return
 	}
 	switch f := &c.failover; {
-	case received.sender == c.leader && received.isPartitioned:
+	case received.sender == c.leader && (f.detectStall(received.agreedSize) || received.isPartitioned):
 		f.partitionExpiry = now + announcementLifetime
 	case received.sender == c.leader:
 		f.partitionExpiry = 0
 	case !received.isPartitioned && received.agreedSize >= f.sizeSamples[0] && bytes.Compare(received.sender[:], c.config.Key[:]) < 0:
 		f.standbyExpiry = now + announcementLifetime
 	}
-	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned()) {
+	if !received.isPartitioned && (!c.isStreaming || c.isPartitioned() || received.replayedSize > c.head.Size) {
 		logSize := c.config.Log.Size()
 		c.failover.reachableExpiry = now + announcementLifetime
 		c.status.ReplayedSize = min(received.replayedSize, logSize)

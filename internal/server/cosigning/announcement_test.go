@@ -43,6 +43,17 @@ func TestOneFollowerStreamsWhileTheLeaderIsPartitioned(t *testing.T) {
 	}
 }
 
+func TestOneFollowerStreamsWhileTheLeaderAgreesOnNoHead(t *testing.T) {
+	s := newTestSystem(t)
+	s.requireStreamer(0)
+	s.isLagging[0] = true
+	s.runFor(3 * announcementLifetime)
+	s.requireStreamer(1)
+	s.isLagging[0] = false
+	s.runFor(3 * announcementInterval)
+	s.requireStreamer(0)
+}
+
 func TestLaggingFollowerDoesNotStopAnothersStream(t *testing.T) {
 	s := newTestSystem(t)
 	s.partitions[0] = tickInterval
