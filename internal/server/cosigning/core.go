@@ -146,6 +146,9 @@ func (c *Core[Held]) SetLeader(now time.Duration, leader protocol.PublicKey) {
 
 // AddHead takes each head that the voters have agreed on and that this replica may propose.
 func (c *Core[Held]) AddHead(now time.Duration, head protocol.TreeHead) {
+	if head.Size <= c.head.Size && !c.containsHead(c.head) { // A snapshot has replaced a longer, abandoned branch.
+		c.head, c.unconfirmed, c.overdueSize = protocol.TreeHead{}, nil, 0
+	}
 	if c.now = now; head.Size > c.head.Size {
 		c.head, c.previousSize = head, c.head.Size
 		c.unconfirmed = append(c.unconfirmed, unconfirmedView{head.Size, now + holdTimeout})

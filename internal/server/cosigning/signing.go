@@ -50,6 +50,10 @@ func (c *Core[Held]) signCheckpoint(head protocol.TreeHead) protocol.Checkpoint 
 	if head == c.status.Checkpoint.TreeHead {
 		return c.status.Checkpoint
 	}
+	// A snapshot of restored voters can replace the log. This check follows that of the quorum, so both heads are on one log.
+	if !c.containsHead(head) {
+		return protocol.Checkpoint{}
+	}
 	checkpoint := c.config.Identity.SignCheckpoint(head, c.config.SigningKey)
 	if head.Size > c.status.Checkpoint.Size {
 		c.status.Checkpoint = checkpoint

@@ -21,6 +21,23 @@ func (s *testSystem) suspendMembers(change func(*api.CosignResponse)) {
 	}
 }
 
+func TestReplicaSignsOnlyTheLogThatReplacedItsBranch(t *testing.T) {
+	for _, abandonedSize := range []uint64{2, 1000} {
+		s := newTestSystem(t)
+		abandoned := protocol.TreeHead{Size: abandonedSize, Root: protocol.Hash{1}}
+		s.follower.AddHead(0, abandoned)
+		s.isLagging[replicaCount-1] = true
+		if s.runFor(3 * announcementInterval); s.follower.GetStatus().Checkpoint.TreeHead == abandoned {
+			t.Errorf("the replica has signed the abandoned head of size %d", abandonedSize)
+		}
+		s.isLagging[replicaCount-1] = false
+		s.runFor(announcementInterval)
+		if head, status := s.follower.GetProposal().Head, s.follower.GetStatus(); head != s.log.heads[s.log.Size()] || !status.HasQuorum {
+			t.Errorf("after a branch of size %d, the proposal has size %d and the status is %+v", abandonedSize, head.Size, status)
+		}
+	}
+}
+
 func TestOnlyEvidenceOrTheOptionSignsWithoutAQuorum(t *testing.T) {
 	log, key := protocoltest.NewLog(), protocoltest.NewKey("server")
 	first, second := log.SignCheckpoint(protocol.TreeHead{Size: 1}, key), log.SignCheckpoint(protocol.TreeHead{Size: 1, Root: protocol.Hash{1}}, key)

@@ -1,0 +1,84 @@
+package server
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+)
+
+// abandonHead gives the read replica isolated a head that no aggregator has, isolates it, and restores voters to the state before that head.
+func (c *testCluster) abandonHead(voters []*testReplica, isolated *testReplica) {
+	setAggregatorsDown := func(isDown bool) {
+		for _, member := range c.aggregators {
+			member.isDown.Store(isDown)
+		}
+	}
+	setAggregatorsDown(true)
+	c.stop(voters...)
+	restoreOld, backupSize := c.backUpDisks(voters...), isolated.running.store.Size()
+	c.start(voters...)
+	waitUntil(c, "the replica has an unconfirmed head", func() bool { return isolated.running.getAgreedHeadSize() > backupSize })
+	c.setFaults(isolated, netfault.Faults{Isolated: true})
+	c.stop(voters...)
+	restoreOld()
+	setAggregatorsDown(false)
+	c.start(voters...)
+	c.waitUntilServing(voters...)
+}
+
+// The voters have compacted their Raft logs, so the replica gets a snapshot and sees no conflicting append.
+func TestReplicaDoesNotSignAnAbandonedHeadAfterASnapshot(t *testing.T) {
+	t.Parallel()
+	const raftLogBytes = 64 << 10
+	c := startCluster(t, 3, 1, func(config *Config) { config.RaftLogBytes = raftLogBytes })
+	voters, isolated, client := c.replicas[:3], c.replicas[3], &session{cluster: c}
+	c.abandonHead(voters, isolated)
+	key := "key"
+	for _, voter := range voters {
+		segment := slices.Max(c.listRaftSegments(voter))
+		waitUntil(t, "the Raft log is compacted", func() bool {
+			key += "x"
+			client.fillRaftLog(voter, key, 4*raftLogBytes)
+			return !slices.Contains(c.listRaftSegments(voter), segment)
+		})
+	}
+
+	c.setFaults(isolated, netfault.Faults{})
+	// A conflicting checkpoint would be the latest only until the next tick.
+	for expectedSize, deadline := voters[0].running.getCheckpointSize(), time.Now().Add(testTimeout); ; time.Sleep(time.Millisecond) {
+		checkpoint := isolated.running.confirmer.getCheckpoint()
+		if checkpoint.Size >= expectedSize {
+			return
+		}
+		if err := voters[0].running.checkHead(checkpoint.TreeHead); err != nil {
+			t.Fatalf("the replica has signed a checkpoint that conflicts with the voters' log: %v", err)
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("the replica's checkpoint has size %d; expected at least %d", checkpoint.Size, expectedSize)
+		}
+	}
+}
+
+// The voters load no entries, and elect their leader in the term of the abandoned ones.
+func TestReplicaReplacesItsStoreAfterARestoreWithoutALoad(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 3, 1)
+	voters, isolated, client := c.replicas[:3], c.replicas[3], &session{cluster: c}
+	c.abandonHead(voters, isolated)
+	for version := range uint64(20) {
+		client.requireWrite(voters[0], c.makeOwnerWrite("key", version+1, []byte("value")))
+	}
+	c.setFaults(isolated, netfault.Faults{})
+	err := c.waitForExit(isolated)
+	if errors.Is(err, errStoreObsolete) {
+		err = nil
+	} else if !errors.Is(err, sequencing.ErrDiverged) {
+		t.Fatalf("the replica exited with %v; expected %v", err, errStoreObsolete)
+	}
+	testutil.ExpectFailure(t, err)
+}
