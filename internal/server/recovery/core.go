@@ -123,6 +123,8 @@ type attempt struct {
 	// The entries from loadStart are not proposed again before loadExpiry.
 	loadStart  uint64
 	loadExpiry time.Duration
+	// minimumTerm is the least Raft term in which this replica loads entries, or 0 until it has some.
+	minimumTerm uint64
 }
 
 // New returns a core whose log is not current.

@@ -98,9 +98,10 @@ func (c *Core) proposeLoad(size uint64) bool {
 	case len(load.Entries) == 0:
 		return false
 	case !c.canLoad():
-	case c.cluster.Term < proposedSize:
+	case c.minimumTerm == 0 || c.cluster.Term < c.minimumTerm:
 		// The lost Raft history had fewer terms than entries. A replica that returns with it must lose elections, and notice the conflict.
-		c.effects.MinimumTerm = c.cluster.Term + proposedSize
+		c.minimumTerm = c.cluster.Term + proposedSize
+		c.effects.MinimumTerm = c.minimumTerm
 	default:
 		c.effects.Proposal = wire.Encode(&load)
 		c.loadStart, c.loadExpiry = size, c.now+loadTimeout*time.Duration(1+byteCount/maxLoadBytes)
