@@ -268,3 +268,28 @@ func TestOneFalseStoppedHeadIsNotOverdue(t *testing.T) {
 	c.finishEpoch(3)
 	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 4)...)
 }
+
+// The old members may be stopped after the first consistent epoch, so the new ones need the values of heads that no commitment covers.
+func TestNewMembersReportNoOKWithoutTheValuesOfTheStoppedHeads(t *testing.T) {
+	c := newCluster(t, 0)
+	c.addMembers(4)
+	c.proposeGroups([]int{4, 5, 6, 7})
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
+	confirmed := c.server.Fork()
+	writeKey(confirmed, "key", "second")
+	for _, m := range c.members {
+		m.log.replayFrom(confirmed)
+		m.log.status.Checkpoint, m.isReplayStopped = c.server.Checkpoint(), true
+	}
+	setValuesSize := func(size uint64) {
+		for _, m := range c.members[4:] {
+			m.log.valuesSize = size
+		}
+	}
+	setValuesSize(c.server.Size())
+	c.finishEpoch(1)
+	c.requireOutcomes("consistent")
+	setValuesSize(confirmed.Size())
+	c.finishEpoch(2)
+	c.requireOutcomes("consistent", "consistent", "consistent")
+}

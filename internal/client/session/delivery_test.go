@@ -1,10 +1,12 @@
 package session_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -116,4 +118,17 @@ func TestReplacedGroupCoversOnlyInItsSuccessorsFirstEpoch(t *testing.T) {
 		h.relayAcknowledgments(delivery, protocol.ViewMatched, 0, 0, 0, 0)
 		expectEqual(t, "IsCovered", delivery.IsCovered, expected)
 	}
+}
+
+func TestDirectDeliveryAsksTheGroupOfTheClosingEpoch(t *testing.T) {
+	replaced, next := protocol.AggregatorGroup{{URL: "replaced"}}, protocol.AggregatorGroup{{URL: "next"}}
+	delivery := session.Delivery{Attestation: new(session.Attestation)}
+	delivery.SetLog(&session.LogStatus{LogFacts: session.LogFacts{Epoch: 1}, Configurations: []protocol.LogConfiguration{
+		{AggregatorGroups: []protocol.AggregatorGroup{replaced}}, {Sequence: 1, FirstEpoch: 1, AggregatorGroups: []protocol.AggregatorGroup{next}},
+	}})
+	var err error
+	if delivery.GetGroup()[0] != replaced[0] {
+		err = errors.New("the delivery at the boundary of epoch 0 asks the group that acknowledges only for epoch 1")
+	}
+	testutil.ExpectFailure(t, err)
 }
