@@ -1,12 +1,14 @@
 package audit_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -292,4 +294,32 @@ func TestNewMembersReportNoOKWithoutTheValuesOfTheStoppedHeads(t *testing.T) {
 	setValuesSize(confirmed.Size())
 	c.finishEpoch(2)
 	c.requireOutcomes("consistent", "consistent", "consistent")
+}
+
+// Members 4 and 5 report their start and fail while member 6 still copies the log.
+func TestListThatLosesItsQuorumBeforeTheLastStartStaysAProposal(t *testing.T) {
+	for name, failed := range map[string][]int{"new members": {4, 5}, "old members": {0, 1}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			c.addMembers(3)
+			c.proposeGroups([]int{4, 5, 6, 7})
+			c.members[6].isReplayStopped = true
+			c.finishEpoch(1)
+			for _, index := range failed {
+				c.members[index].core = nil
+			}
+			c.members[6].isReplayStopped = false
+			c.finishEpoch(3)
+			var err error
+			if c.getState(c.getHeight()).GetProposal() == nil {
+				err = errors.New("the list is irrevocable; expected a proposal")
+			}
+			testutil.ExpectFailure(t, err)
+			for _, index := range failed {
+				c.startMember(c.members[index])
+			}
+			c.finishEpoch(5)
+			c.requireCosigners(1, 4, 5, 6)
+		})
+	}
 }

@@ -12,6 +12,8 @@ type handoverRecord struct {
 	faultSlot uint64
 	// probedSize is the size of the log before the last epoch of that fault.
 	probedSize uint64
+	// hasConfirmedRead says that a new client's read in that epoch was confirmed.
+	hasConfirmedRead bool
 	// stops has the latest takeover that each aggregator has synced, by index in aggregatorKeys.
 	stops [2 * groupSize]syncedTakeover
 }

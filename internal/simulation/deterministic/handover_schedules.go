@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -86,15 +87,30 @@ func (w *world) injectHandoverFaults() {
 	case !fault.keepsService || slot < record.faultSlot+handoverFaultSlots-epochBlocks:
 		record.probedSize = w.main.getSize()
 	case slot < record.faultSlot+handoverFaultSlots:
-		w.requestFinalConfirmation()
+		w.readDuringHandover()
 	case slot == record.faultSlot+handoverFaultSlots:
 		for _, r := range w.cluster.replicas {
 			if r.cosigning.GetStatus().ConfirmedSize <= record.probedSize {
 				w.failf(Progress, "%s gets no confirmation in the last epoch of a handover with %s", r.name, fault.name)
 			}
 		}
-		w.hasFinalConfirmation = false
+		if !record.hasConfirmedRead {
+			w.failf(Progress, "no client gets a confirmed read in the last epoch of a handover with %s", fault.name)
+		}
 	}
+}
+
+// readDuringHandover has a client read that knows the final configurations (journal/bug-handover-probe.md).
+func (w *world) readDuringHandover() {
+	if w.handover.hasConfirmedRead || w.getSlot()%4 != 0 {
+		return
+	}
+	c := w.newClient()
+	c.policy, c.isRunning, c.status.Configurations, c.status.IsChecked = session.PolicyRequire, true, w.observer.finalConfigurations, true
+	c.core = session.New(session.Config{Ledger: &w.genesis.Ledger, Limits: &w.plan.sessionLimits, GenerateHash: w.drawHash, ManualAttestation: true}, c.status)
+	c.read(c.policy, false, func(response *protocol.ReadResponse, _ *session.Call) {
+		w.handover.hasConfirmedRead = w.handover.hasConfirmedRead || response != nil
+	})
 }
 
 // isTakeoverNear reports whether the first list takes over within 3 blocks.
