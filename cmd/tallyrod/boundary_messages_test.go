@@ -46,6 +46,7 @@ var requestTypes = map[string]wire.Message{
 	protocol.RouteCommitment: new(protocol.CommitmentRequest), ledgerapi.RouteRecordTimes: new(protocol.RecordRequest), ledgerapi.RouteQueuedViews: new(ledgerapi.QueuedViewsRequest),
 	aggregator.RouteSummary: new(boolField), ledgerapi.RouteStatus: new(uintField),
 	aggregator.RouteFinalState: new(wire.Empty),
+	api.RouteOffer:             new(api.Offer),
 	api.RouteCompareLog:        &api.CompareRequest{Size: 1, WithPage: true},
 	protocol.RouteDiskLow:      new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
 	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty),

@@ -182,7 +182,6 @@ func (a *aggregator) runTicks() error {
 		if err := a.checkDiskReserve(); err != nil {
 			return err
 		}
-		a.log.recordTick(time.Now())
 		if view := a.ledgerView.Load(); view != nil {
 			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
 			a.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)

@@ -31,6 +31,12 @@ func (a *aggregator) sendEffects(effects *audit.Effects) {
 	for _, request := range effects.ProofRequests {
 		a.requestProof(request)
 	}
+	if len(effects.Offer) > 0 {
+		a.offerCosignatures(effects.Offer)
+	}
+	if effects.UnconfirmedView != nil {
+		a.requestConfirmation(effects.UnconfirmedView)
+	}
 	if effects.NeedsCommitment {
 		a.requestCommitment()
 	}

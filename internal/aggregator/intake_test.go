@@ -74,24 +74,3 @@ func TestViewBeyondLogWaitsOnlyWithoutBacklog(t *testing.T) {
 		t.Fatalf("with a backlog, %d batches are checked and the statuses are %v; expected 1 and [unknown]", len(i.checked), submitted.statuses)
 	}
 }
-
-func TestPauseOfTheProcessCountsAsLag(t *testing.T) {
-	log, now := new(replayedLog), time.Now()
-	runTicks := func(count int, interval time.Duration, expected bool) {
-		t.Helper()
-		for range count {
-			now = now.Add(interval)
-			log.recordTick(now)
-		}
-		if isLagging := log.isLagging(now); isLagging != expected {
-			t.Fatalf("after %d ticks of %s, isLagging is %t; expected %t", count, interval, isLagging, expected)
-		}
-	}
-	runTicks(10, tickInterval, false)
-	if !log.isLagging(now.Add(time.Minute)) {
-		t.Fatal("the time between a pause and the next tick is no lag")
-	}
-	runTicks(1, time.Minute, true)
-	runTicks(int(stallDuration/tickInterval)-1, tickInterval, true)
-	runTicks(2, tickInterval, false)
-}

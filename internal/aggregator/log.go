@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -18,13 +17,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
-)
-
-const (
-	// A gap of minPauseDuration between two ticks shows that the process was paused or starved of CPU.
-	minPauseDuration = 250 * time.Millisecond
-	// stallDuration bounds the lag that is attributed to one pause.
-	stallDuration = 2 * time.Second
 )
 
 // replayedLog is an audit.Log in a directory.Store.
@@ -38,17 +30,13 @@ type replayedLog struct {
 	ledgerView *wait.Value[*ledgerView]
 	self       protocol.PublicKey
 
-	// hasBacklog and isReplaySlow are recent results of Follower.IsLagging and Follower.IsSlow.
-	hasBacklog, isReplaySlow atomic.Bool
-	// isFarBehind says that the replay is slow, or that its backlog exceeds maxUsualBacklogEntries.
+	// isFarBehind says that the replay's backlog exceeds maxUsualBacklogEntries.
 	isFarBehind atomic.Bool
 	// isDiskFull says that less than the reserve is free, and isDiskLow that less than 1.5 times as much is.
 	isDiskFull, isDiskLow atomic.Bool
 	// isReserveSpent says that less than a quarter of it is free.
 	isReserveSpent atomic.Bool
-	// tickTime is the time of the latest tick, and pauseEnd the end of the lag that a pause has caused. Either may be nil.
-	tickTime, pauseEnd atomic.Pointer[time.Time]
-	size               wait.Value[uint64]
+	size           wait.Value[uint64]
 	// replaceableSize is a saved size whose state is the earliest that the store keeps.
 	replaceableSize atomic.Uint64
 }
@@ -77,7 +65,6 @@ func (a *aggregator) openLog(path string) (err error) {
 		return err
 	}
 	a.log, log.states = log, newStateObserver(log.Store)
-	a.log.hasBacklog.Store(true)
 	a.log.size.Store(log.Size())
 	if err := log.ImportSeparateValues(filepath.Join(path, separateValuesDirectoryName)); err != nil {
 		return err
@@ -101,12 +88,10 @@ func (a *aggregator) loadInitialState() error {
 
 // GetStatus implements audit.Log.
 func (l *replayedLog) GetStatus() audit.LogStatus {
-	status, view, now := l.Store.GetStatus(), l.ledgerView.Load(), time.Now()
+	status, view := l.Store.GetStatus(), l.ledgerView.Load()
 	return audit.LogStatus{
 		Size: status.Head.Size, Proposal: status.Proposal, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
 		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.isFetchingValues(view),
-		IsLagging: l.isLagging(now), IsSlow: l.isReplaySlow.Load() || l.wasPaused(now),
-		OverrunMillis: uint64(l.follower.GetOverrun().Milliseconds()),
 	}
 }
 
@@ -127,21 +112,8 @@ func (v *ledgerView) needsValues(self protocol.PublicKey) bool {
 	return !isMember
 }
 
-func (l *replayedLog) isLagging(now time.Time) bool { return l.hasBacklog.Load() || l.wasPaused(now) }
-
-func (l *replayedLog) wasPaused(now time.Time) bool {
-	tickTime, pauseEnd := l.tickTime.Load(), l.pauseEnd.Load()
-	return (tickTime != nil && now.Sub(*tickTime) > minPauseDuration) || (pauseEnd != nil && now.Before(*pauseEnd))
-}
-
-// recordTick counts the time after a pause as lag, for as long as the pause and at most stallDuration.
-// A fetch that timed out during the pause says nothing about its source.
-func (l *replayedLog) recordTick(now time.Time) {
-	if previous := l.tickTime.Load(); previous != nil && now.Sub(*previous) > minPauseDuration {
-		l.pauseEnd.Store(new(now.Add(min(now.Sub(*previous), stallDuration))))
-	}
-	l.tickTime.Store(&now)
-}
+// GetCheckpointSize implements audit.Log.
+func (l *replayedLog) GetCheckpointSize() uint64 { return l.Store.GetStatus().Checkpoint.Size }
 
 // Prove implements audit.Log.
 func (l *replayedLog) Prove(size uint64, positions ...uint64) (protocol.RangeProof, error) {

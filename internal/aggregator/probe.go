@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -84,18 +85,39 @@ func (a *aggregator) requestProof(request audit.ProofRequest) {
 	}
 }
 
-// requestCommitment asks every server, so that no single node's fault makes the commitment missing.
-func (a *aggregator) requestCommitment() {
+// callServers runs call in the background for every server, so that no single node's fault causes an omission.
+func (a *aggregator) callServers(route string, call func(context.Context, protocol.Endpoint) error) {
 	for _, server := range a.ledgerView.Load().listServers() {
-		a.startCall(callClass{protocol.RouteCommitment, server.URL}, func(ctx context.Context) error {
-			commitment, err := a.fetchCommitment(ctx, server)
-			if err != nil {
-				return err
-			}
-			a.step(func(core *audit.Core) { core.AddCommitment(commitment) })
-			return nil
-		})
+		a.startCall(callClass{route, server.URL}, func(ctx context.Context) error { return call(ctx, server) })
 	}
+}
+
+func (a *aggregator) offerCosignatures(cosignatures []protocol.Cosignature) {
+	a.callServers(api.RouteOffer, func(ctx context.Context, server protocol.Endpoint) error {
+		return a.callNode(ctx, server, api.RouteOffer, &api.Offer{Cosignatures: cosignatures}, emptyMessage)
+	})
+}
+
+func (a *aggregator) requestConfirmation(view *protocol.TreeHead) {
+	a.callServers(protocol.RouteConfirmation, func(ctx context.Context, server protocol.Endpoint) error {
+		var detached protocol.DetachedConfirmation
+		if err := a.callNode(ctx, server, protocol.RouteConfirmation, view, &detached); err != nil {
+			return err
+		}
+		a.step(func(core *audit.Core) { core.AddConfirmation(&detached.Confirmation) })
+		return nil
+	})
+}
+
+func (a *aggregator) requestCommitment() {
+	a.callServers(protocol.RouteCommitment, func(ctx context.Context, server protocol.Endpoint) error {
+		commitment, err := a.fetchCommitment(ctx, server)
+		if err != nil {
+			return err
+		}
+		a.step(func(core *audit.Core) { core.AddCommitment(commitment) })
+		return nil
+	})
 }
 
 // fetchCommitment shows the ledger's epoch to a server that lacks it.

@@ -33,10 +33,15 @@ func (a *aggregator) findNotReadyReason() string {
 		return errDiskReserve.Error()
 	}
 	state := a.cosigning.Load()
-	if reason := a.findMissingData(view); reason != "" || state.suspension != audit.SuspensionHandover || state.membership.ConfigurationSequence > view.activeSequence {
+	switch reason := a.findMissingData(view); {
+	case reason != "":
 		return reason
+	case !a.status.Load().HasPeerHeads:
+		return "replaying the log up to the last heads of a quorum of aggregators"
+	case state.suspension == audit.SuspensionHandover && state.membership.ConfigurationSequence <= view.activeSequence:
+		return reasonHandover
 	}
-	return reasonHandover
+	return ""
 }
 
 // findMissingData describes what the disk lacks of the saved log, or returns "".

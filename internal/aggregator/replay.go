@@ -27,10 +27,7 @@ func (a *aggregator) followLog() error {
 	}
 	a.goroutines.Go(func() {
 		for a.sleep(tickInterval) {
-			hasBacklog, isSlow := a.log.follower.IsLagging(), a.log.follower.IsSlow()
-			a.log.hasBacklog.Store(hasBacklog)
-			a.log.isReplaySlow.Store(isSlow)
-			a.log.isFarBehind.Store(isSlow || (hasBacklog && a.getStatus().ReplayLag > maxUsualBacklogEntries))
+			a.log.isFarBehind.Store(a.log.follower.HasBacklog() && a.getStatus().ReplayLag > maxUsualBacklogEntries)
 		}
 	})
 	if a.log.sharedValues != nil {

@@ -100,7 +100,7 @@ func (i *intake) fetchPeerCosignature(ctx context.Context, membership *audit.Mem
 		return nil
 	}
 	_, _ = i.log.size.Until(ctx, func(logSize uint64) bool { return logSize >= cosignature.Head.Size }) // After a timeout, the head is unknown.
-	if status, err := audit.CompareView(i.log, cosignature.Head); err != nil || status != protocol.ViewMatched {
+	if status, err := audit.CompareHead(i.log, cosignature.Head); err != nil || status != protocol.ViewMatched {
 		return nil
 	}
 	return cosignature

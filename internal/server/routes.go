@@ -40,6 +40,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, false) })
 	public.Handle(protocol.RouteConfirmedWrite, protocol.MaxMessageBytes, func(call *inbound.Call) { r.admitWrite(call, true) })
 	public.Handle(protocol.RouteConfirmation, maxQueryBytes, r.newConfirmationHandler())
+	public.Handle(api.RouteOffer, api.MaxOfferBytes, inbound.Blocking(r.handleOffer))
 	public.Handle(protocol.RouteCommitment, protocol.MaxCommitmentRequestBytes, inbound.Blocking(r.ledger.answerCommitment))
 	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))

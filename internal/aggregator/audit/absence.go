@@ -42,19 +42,11 @@ func (c *Core) recordPresence() {
 	}
 	c.absence.lastHeight = c.tipHeight
 	c.effects.Writes.PutMessage(string(kindLastHeight), &c.absence)
-	if lastHeight == 0 {
-		return
+	// The server can fill the disk, so that is no downtime.
+	if lastHeight > 0 && !c.absence.wasDiskFull {
+		c.deadline.addDowntime(missedBlocks)
 	}
-	if c.absence.wasDiskFull {
-		c.absence.wasDiskFull = false
-		c.deadline.downtimeBlocks += missedBlocks
-	}
-	// A restart clears wasDiskFull, and header.epoch advances while the disk is full.
-	c.deadline.downtimeBlocks = max(c.deadline.downtimeBlocks, missedBlocks-missedBlocks%c.parameters.EpochBlocks)
-	if c.log.IsSlow {
-		missedBlocks++
-	}
-	c.recordLocalDelay(missedBlocks)
+	c.absence.wasDiskFull = false
 }
 
 // extendWindow waits for the retries of the clients that attested after lastHeight, at the latest boundary.

@@ -82,7 +82,6 @@ func TestWindowIsNotExtended(t *testing.T) {
 // The provider keeps every member's replay behind from the restart on, and cheats in a later epoch.
 func TestEarlierRestartDoesNotDeferACheatedEpoch(t *testing.T) {
 	c := newCluster(t, 0)
-	c.setLagging(true)
 	c.runToHeight(30)
 	c.suspendMembers(3, 50, true)
 	c.runToHeight(c.genesis.Ledger.BoundaryHeight(1))

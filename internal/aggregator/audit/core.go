@@ -30,15 +30,9 @@ type LogStatus struct {
 	OmitsValues bool
 	// FirstHashSize is the least size that HeadAt answers. It decreases as missing hashes arrive.
 	FirstHashSize uint64
-	// IsLagging says that the replay has a backlog, which either this node or the server may have caused.
-	IsLagging bool
-	// IsSlow says that this node has caused it: it was paused, loads a listing, or replays slower than an honest server may write.
-	IsSlow bool
-	// OverrunMillis is the total time that the replay of received entries has taken beyond that rate. It never decreases.
-	OverrunMillis uint64
 	// IsFetchingValues says that other nodes may still provide the values beyond ValuesSize, so they do not count as withheld.
 	IsFetchingValues bool
-	// IsDiskFull says that this node fetches nothing, so it cannot know what the server withholds.
+	// IsDiskFull says that this node fetches nothing and refuses attestations.
 	IsDiskFull bool
 }
 
@@ -47,6 +41,10 @@ type LogStatus struct {
 // with protocol.CodePruned for what is not retained. Any other error halts the core.
 type Log interface {
 	GetStatus() LogStatus
+	// GetCheckpointSize is a cheaper GetStatus().Checkpoint.Size.
+	GetCheckpointSize() uint64
+	// AddCheckpoint durably makes a checkpoint that the log contains its LogStatus.Checkpoint, unless that is larger.
+	AddCheckpoint(protocol.Checkpoint) error
 	// ListMissingValues returns the writes beyond the first size entries whose values are current and not durable.
 	// The initial records count as the first entry. isComplete is false if there may be more.
 	ListMissingValues(size uint64) (missing []MissingValue, isComplete bool)
@@ -90,6 +88,10 @@ type Effects struct {
 	ProofRequests []ProofRequest
 	// NeedsCommitment asks for the server's latest commitment, which goes to AddCommitment.
 	NeedsCommitment bool
+	// Offer goes to every server, unless it is empty. It has 2f+1 cosignatures of a head without a checkpoint.
+	Offer []protocol.Cosignature
+	// UnconfirmedView, if set, asks every server for its confirmation, which goes to AddConfirmation.
+	UnconfirmedView *protocol.TreeHead
 }
 
 // Core audits one log for one aggregator. It is not safe for concurrent use.
@@ -122,12 +124,15 @@ type Core struct {
 	scan           receiptScan
 	receipts       receiptIndex
 	// adoptedEvidenceCount counts the evidence from adopted views in the acknowledgment epoch.
-	adoptedEvidenceCount int
-	nextProbeRoundMillis uint64
-	cosigner             cosigner
-	relay                relay
-	deadline             deadline
-	absence              absence
+	adoptedEvidenceCount                          int
+	nextProbeRoundMillis, nextRetainedProofMillis uint64
+	cosigner                                      cosigner
+	confirmations                                 *confirmations
+	// peerHeads are from after this node's start.
+	peerHeads *peerHeads
+	relay     relay
+	deadline  deadline
+	absence   absence
 
 	// needsReconcile says that the missing transactions may have changed.
 	needsReconcile bool
@@ -141,8 +146,10 @@ func New(config Config, stored []effect.Write) (*Core, error) {
 	c := &Core{
 		config: config, limits: config.Limits.WithDefaults(), parameters: config.Genesis.Ledger, ledgerID: config.Genesis.ID(), self: config.Key.Public(),
 		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
-		deadline: deadline{closedHeights: map[uint64]uint64{}, closedOverruns: map[uint64]uint64{}},
+		deadline: deadline{parameters: config.Genesis.Ledger, closeTimes: map[uint64]ledgerTime{}},
 	}
+	c.peerHeads = newPeerHeads(c.containsHead)
+	c.confirmations = &confirmations{containsHead: c.containsHead, dueSizes: map[uint64]uint64{}}
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
 	if err := c.restore(stored); err != nil {
 		return nil, err
@@ -160,6 +167,8 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.addConflictEvidence()
 	c.scheduleProbes()
 	c.repeatCommitmentRequest()
+	c.updateConfirmations()
+	c.requestLastConfirmation()
 }
 
 // TakeEffects returns and clears the pending effects. After an error, which is
@@ -208,8 +217,10 @@ type Status struct {
 	RepostedCount      uint64 `json:"reposted_transactions"`
 	// Overdue is the reason of the current overdue report for the first undecided epoch, or 0.
 	Overdue protocol.Reason `json:"overdue,omitempty"`
-	// IsLogBehind says that the next view beyond the log has been unknown for 250 ms.
+	// IsLogBehind says that the log lacks the last heads of its peers, or for 250 ms has lacked a view or what f+1 members have cosigned.
 	IsLogBehind bool `json:"log_behind"`
+	// HasPeerHeads says that the log contains the last heads of 2f peers.
+	HasPeerHeads bool `json:"-"`
 	// LargestView is the largest open view without evidence, or zero.
 	LargestView protocol.Checkpoint `json:"-"`
 	// HasReceiptBudget says that AddReceipts accepts receipts that contradict nothing yet.
@@ -225,9 +236,10 @@ func (c *Core) GetStatus() Status {
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
 		ActiveSequence: c.handover.sequence,
 	}
-	if next := c.searchViews(c.log.Size + 1); next < len(c.views) {
-		status.IsLogBehind = c.nowMillis >= c.views[next].addedMillis+probeDelayMillis/2
-	}
+	next := c.searchViews(c.getCheckpointedSize() + 1)
+	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis
+	status.HasPeerHeads = c.isRecovered && c.hasRecoveredHeads()
+	status.IsLogBehind = lacksView || c.confirmations.isLogBehind(c.nowMillis) || (c.isRecovered && !status.HasPeerHeads)
 	if largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return !held.hasEvidence }), c.header.epoch); largest != nil {
 		status.LargestView = *largest
 	}

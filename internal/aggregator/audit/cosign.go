@@ -16,8 +16,6 @@ type cosigner struct {
 	// hasHandover says that a quorum of each earlier configuration has stopped, and its last heads are among the views.
 	hasHandover bool
 	latest      *protocol.Cosignature
-	// checkpoint is the last one cosigned, under any configuration.
-	checkpoint protocol.Checkpoint
 }
 
 // GetMembership returns an error unless this node is a recovered member of group 0 of the active configuration.
@@ -38,28 +36,49 @@ func (c *Core) GetMembership() (*Membership, error) {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is not in group 0 of configuration %d", configuration.Sequence)
 	}
 	membership := &Membership{protocol.NewCosigners(c.ledgerID, c.config.Identity, configuration), member}
-	c.cosigner = cosigner{membership: membership, checkpoint: c.cosigner.checkpoint}
+	c.cosigner = cosigner{membership: membership}
 	return membership, nil
 }
 
-// Cosign returns the cosignature on the latest proposal that is replayed in
-// full, or nil if there is none. During a suspension it returns only the cause.
+// Cosign returns the cosignature on the log's head, or on the prefix that ends one window beyond
+// the log's checkpoint, or nil if there is none. During a suspension it returns only the cause.
 func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	c.refreshLog()
-	if previous := c.cosigner.checkpoint; previous.Size >= max(1, c.log.FirstHashSize) && c.compareView(previous.TreeHead) != protocol.ViewMatched {
-		c.requireView(previous)
-	}
 	if suspension := c.findSuspension(); suspension != "" {
 		return nil, suspension
 	}
-	if state, head := &c.cosigner, c.log.Proposal.Head; head.Size == c.log.Size && head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
-		state.latest, state.checkpoint = new(state.membership.Cosign(head, state.membership.Member, c.config.Key)), c.log.Checkpoint
+	state := &c.cosigner
+	size := min(c.log.Size, c.log.Checkpoint.Size+c.limits.CosignWindow)
+	if size == 0 || (state.latest != nil && state.latest.Head.Size == size) {
+		return state.latest, ""
 	}
-	return c.cosigner.latest, ""
+	if head, err := c.config.Log.HeadAt(size); c.checkLogError(err) {
+		state.latest = new(state.membership.Cosign(head, state.membership.Member, c.config.Key))
+		c.confirmations.addMatched(*state.latest, c.header.epoch)
+	}
+	return state.latest, ""
+}
+
+// updateConfirmations stores the cosignatures during a suspension, in which a restarted node could not repeat its own.
+func (c *Core) updateConfirmations() {
+	held := c.confirmations
+	held.matchAwaited(c.log.Size, c.header.epoch)
+	if offer := held.takeOffer(c.log.Checkpoint.Size, c.nowMillis); offer != nil {
+		c.effects.Offer = offer
+	}
+	if held.hasChanged && (c.suspension.isRetired || c.suspension.overdueSize > 0) {
+		held.hasChanged, c.needsReconcile = false, true
+		c.putValue(string(kindCosignatures), held)
+	}
 }
 
 // GetLastCosignature returns the latest result of Cosign, or nil. A server needs it during a suspension too, to sign the checkpoint that it must commit to.
-func (c *Core) GetLastCosignature() *protocol.Cosignature { return c.cosigner.latest }
+func (c *Core) GetLastCosignature() *protocol.Cosignature {
+	if membership := c.cosigner.membership; c.cosigner.latest == nil && membership != nil && membership.ConfigurationSequence == c.handover.sequence {
+		return c.confirmations.findCosignature(uint64(membership.Member))
+	}
+	return c.cosigner.latest
+}
 
 // requireView makes every ok report and every further cosignature depend on checkpoint.
 func (c *Core) requireView(checkpoint protocol.Checkpoint) {

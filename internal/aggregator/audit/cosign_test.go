@@ -45,7 +45,6 @@ func TestMissingViewSuspendsAfterTwoSecondsDespiteLag(t *testing.T) {
 			c := newCluster(t, 2)
 			m, released := c.members[0], c.server
 			c.setReplayStopped(true)
-			c.setLagging(true)
 			for range viewCount {
 				released = c.server.Fork()
 				m.core.AdoptView(c.server.AppendTick(protocol.Hash{}))

@@ -5,7 +5,8 @@ import "testing"
 func TestFullDisksDelayTheVerdict(t *testing.T) {
 	c := newCluster(t, 0)
 	setDiskFull := func(isFull bool) {
-		for _, m := range c.members {
+		// An honest server signs only what f+1 honest members hold.
+		for _, m := range c.members[:2] {
 			m.log.status.IsDiskFull, m.isReplayStopped = isFull, isFull
 		}
 	}

@@ -24,8 +24,9 @@ func TestBacklogAfterFullDisksIsNotOverdue(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 0)
 			setBacklog := func(hasBacklog bool) {
-				for _, m := range c.members {
-					m.isReplayStopped, m.log.status.IsLagging = hasBacklog, hasBacklog
+				// An honest server signs only what f+1 honest members hold.
+				for _, m := range c.members[:2] {
+					m.isReplayStopped = hasBacklog
 				}
 			}
 			setBacklog(true)

@@ -127,7 +127,7 @@ func (c *Core) buildEquivocation(smaller, larger protocol.Checkpoint) *protocol.
 
 // addConflictEvidence builds evidence without receipts for each conflict that no receipt has explained in time.
 func (c *Core) addConflictEvidence() {
-	for _, held := range c.views[:c.searchViews(c.log.Size+1)] {
+	for _, held := range c.views[:c.searchViews(c.getCheckpointedSize()+1)] {
 		if !held.isConflicting || held.hasEvidence || !c.hasEvidenceCapacity(false) {
 			continue
 		}
@@ -158,7 +158,7 @@ func (c *Core) reserveEvidence(held *view) bool {
 
 // addEqualSizeEvidence convicts without the log: two views of one size must be equal.
 func (c *Core) addEqualSizeEvidence(opened *view) {
-	if opened.Size <= c.log.Size || c.isConvicted() {
+	if opened.Size <= c.getCheckpointedSize() || c.isConvicted() {
 		return
 	}
 	if first := c.searchViews(opened.Size); first+1 < len(c.views) && c.views[first+1].Size == opened.Size {

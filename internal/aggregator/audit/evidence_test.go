@@ -91,9 +91,9 @@ func TestLaggingReplayNamesTheMissedWrite(t *testing.T) {
 		blockCount uint64
 		expected   string
 	}{
-		"backlog":     {func(c *cluster, _ protocol.Checkpoint) { c.setLagging(true) }, 40, "equivocation key 1 2"},
+		"backlog":     {func(c *cluster, _ protocol.Checkpoint) { c.announceBacklog() }, 40, "equivocation key 1 2"},
 		"slow source": {func(c *cluster, revocation protocol.Checkpoint) { c.attestView(revocation, 0, 1, 2) }, 40, "equivocation key 1 2"},
-		"endless lag": {func(c *cluster, _ protocol.Checkpoint) { c.setLagging(true) }, 300, "equivocation key 1 1"},
+		"endless lag": {func(c *cluster, _ protocol.Checkpoint) { c.announceBacklog() }, 300, "equivocation key 1 1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 0)
@@ -117,12 +117,10 @@ func TestLaggingReplayComparesAPaddedBranchAfterwards(t *testing.T) {
 	c := newCluster(t, 0)
 	observations := readKeys(c.server.Fork(), "other", "other", "other", "key")
 	c.setReplayStopped(true)
-	c.setLagging(true)
 	writeKey(c.server, "key", "revoked")
 	c.uploadReceipts(observations[3:], 0, 1, 2)
 	c.runBlocks(10)
 	c.setReplayStopped(false)
-	c.setLagging(false)
 	c.finishEpoch(0)
 	c.requireEvidence("stale_read key 1 2")
 }

@@ -6,31 +6,19 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// stoppedHead extends all that a peer has cosigned before the active configuration. It may have no checkpoint, so it is no view.
-type stoppedHead struct {
-	protocol.TreeHead
-	// isContained says that this node's log has contained it.
-	isContained bool
-	// firstHeight is the tip height at the peer's first answer after its stop.
-	firstHeight uint64
+// stoppedHead extends all that a peer has cosigned before the active configuration.
+type stoppedHead = peerHead
+
+func (c *Core) getStoppedHeads() *peerHeads {
+	return &peerHeads{c.containsHead, c.handover.stoppedHeads}
 }
 
-// recordStoppedHead keeps the head of a peer that has stopped until the log reaches it, because each later one could be beyond the log too.
+// recordStoppedHead keeps the head of a peer that has stopped cosigning under the configurations before the active one.
 func (c *Core) recordStoppedHead(peer protocol.PublicKey, answer peerAnswer, head protocol.TreeHead) {
 	if c.final == nil || !answer.hasReached(c.getActiveConfiguration()) || answer.activeSequence < c.handover.sequence {
 		return
 	}
-	switch known := c.handover.stoppedHeads[peer]; {
-	case known == nil:
-		c.handover.stoppedHeads[peer], c.needsReconcile = &stoppedHead{TreeHead: head, firstHeight: c.tipHeight}, true
-	case !c.containsHead(known) && (known.Size <= c.log.Size || head.Size < known.Size):
-		known.TreeHead = head
-	}
-}
-
-func (c *Core) containsHead(head *stoppedHead) bool {
-	head.isContained = head.isContained || head.Size == 0 || c.compareView(head.TreeHead) == protocol.ViewMatched
-	return head.isContained
+	c.getStoppedHeads().addHead(peer, head, c.log.Size, c.tipHeight)
 }
 
 // listReplacedGroups returns the groups of the listed configurations before the active one.
@@ -46,13 +34,7 @@ func (c *Core) listReplacedGroups() (groups []protocol.AggregatorGroup) {
 // hasStoppedHeads reports whether the first size entries of the log contain the heads of a quorum of each replaced group, and so every confirmed write.
 func (c *Core) hasStoppedHeads(size uint64) bool {
 	return !slices.ContainsFunc(c.listReplacedGroups(), func(group protocol.AggregatorGroup) bool {
-		containedCount := 0
-		for _, member := range group {
-			if head := c.handover.stoppedHeads[member.PublicKey]; member.PublicKey == c.self || (head != nil && head.Size <= size && c.containsHead(head)) {
-				containedCount++
-			}
-		}
-		return containedCount < group.Quorum()
+		return !c.getStoppedHeads().hasQuorum(group, c.self, size)
 	})
 }
 
@@ -60,13 +42,7 @@ func (c *Core) hasStoppedHeads(size uint64) bool {
 // A provider that proposes different branches to the two sets would otherwise prevent every verdict.
 func (c *Core) areStoppedHeadsOverdue() bool {
 	return slices.ContainsFunc(c.listReplacedGroups(), func(group protocol.AggregatorGroup) bool {
-		missingCount := 0
-		for _, member := range group {
-			if head := c.handover.stoppedHeads[member.PublicKey]; head != nil && !c.containsHead(head) && c.tipHeight >= head.firstHeight+c.parameters.EpochBlocks/2 {
-				missingCount++
-			}
-		}
-		return missingCount > len(group)-group.Quorum()
+		return c.getStoppedHeads().lacksHonestHead(group, c.parameters.EpochBlocks/2, c.tipHeight)
 	})
 }
 

@@ -327,12 +327,6 @@ func (c *cluster) setReplayStopped(isStopped bool) {
 	}
 }
 
-func (c *cluster) setLagging(isLagging bool) {
-	for _, m := range c.members {
-		m.log.status.IsLagging = isLagging
-	}
-}
-
 // signPaddedView returns a checkpoint of a branch that is tickCount entries longer than the server's log.
 func (c *cluster) signPaddedView(tickCount int) (view protocol.Checkpoint) {
 	branch := c.server.Fork()
@@ -342,9 +336,9 @@ func (c *cluster) signPaddedView(tickCount int) (view protocol.Checkpoint) {
 	return view
 }
 
-// setSlow gives every member a backlog that it has caused itself.
-func (c *cluster) setSlow() {
+// announceBacklog puts each member's entries under the server's latest checkpoint, as a page of a longer log does.
+func (c *cluster) announceBacklog() {
 	for _, m := range c.members {
-		m.log.status.IsLagging, m.log.status.IsSlow = true, true
+		m.log.status.Proposal = new(c.server.Checkpoint()).AsProposal()
 	}
 }

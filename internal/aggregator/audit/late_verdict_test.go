@@ -16,7 +16,6 @@ func TestVerdictIsFinalWithinTwoEpochs(t *testing.T) {
 		"the provider sends entries slowly, without a violation": {"consistent", func(c *cluster) {
 			c.runToHeight(c.genesis.Ledger.BoundaryHeight(0))
 			c.setReplayStopped(true)
-			c.setLagging(true)
 			writeKey(c.server, "key", "second")
 			c.members[0].isReplayStopped, c.members[1].isReplayStopped = false, false
 			c.finishEpoch(0)
@@ -30,7 +29,6 @@ func TestVerdictIsFinalWithinTwoEpochs(t *testing.T) {
 			c.members[2].isReplayStopped = false
 		}},
 		"two forks and a provider that delays a cheated epoch": {"unverified:view_unresolved", func(c *cluster) {
-			c.setLagging(true)
 			c.attestView(c.signPaddedView(100), 0, 1, 2)
 			for _, height := range []uint64{20, 70} {
 				c.runToHeight(height)
@@ -49,7 +47,11 @@ func TestVerdictIsFinalWithinTwoEpochs(t *testing.T) {
 			if c.nowMillis > limitMillis {
 				err = fmt.Errorf("the verdict was final after %d ms; expected at most %d", c.nowMillis, limitMillis)
 			}
-			testutil.ExpectFailure(t, err)
+			if test.outcome == "consistent" {
+				testutil.ExpectFailure(t, err)
+			} else {
+				c.requireNoError(err)
+			}
 		})
 	}
 }

@@ -25,11 +25,9 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	// A new block opened its views no earlier than this epoch, unless a fork reopened one; Tip then lists them.
 	var openEpoch uint64
 	if c.tip != nil {
-		if update.Tip.LedgerWrites > c.tip.LedgerWrites {
-			c.deadline.laterWriteBlocks++
-		}
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
+	c.deadline.setTip(update.Tip, update.TipHeight, c.tip != nil && update.Tip.LedgerWrites > c.tip.LedgerWrites)
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
 	c.recordTakeover(update.FinalProof)
 	if c.tip.Retired || c.final.Retired {
@@ -49,7 +47,11 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	}
 	c.pruneAfterConviction()
 	c.pruneBundles()
-	c.recordClosedEpochs()
+	c.confirmations.mergeDueSizes(c.final.NextEpoch)
+	c.confirmations.setCosigners(protocol.NewCosigners(c.ledgerID, c.config.Identity, c.getActiveConfiguration()))
+	if c.getProvidedSize() >= c.tip.LatestCommitment().Size {
+		c.deadline.endCatchUp()
+	}
 	c.advanceEpoch()
 	c.needsReconcile = true
 }
@@ -107,7 +109,7 @@ func (c *Core) advanceEpoch() {
 		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
 		c.absence.polledHeight = c.tipHeight
 		if !c.getValue(string(kindLastHeight), &c.absence) {
-			c.recordLocalDelay((max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks)
+			c.deadline.addDowntime((max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks)
 		}
 	}
 	if c.recordPresence(); c.isWindowExtended() {
@@ -116,9 +118,6 @@ func (c *Core) advanceEpoch() {
 	epoch = max(epoch, c.getActiveConfiguration().FirstEpoch) // The proof ends the old acknowledgments too, whatever the tip shows.
 	if epoch > c.header.epoch {
 		c.signBundle(c.header.epoch)
-		if c.header.epoch > 0 {
-			c.deadline.downtimeBlocks = max(c.deadline.downtimeBlocks, (epoch-c.header.epoch-1)*c.parameters.EpochBlocks)
-		}
 		c.header.epoch, c.adoptedEvidenceCount = epoch, 0
 		c.putHeader()
 	}

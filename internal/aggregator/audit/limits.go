@@ -29,8 +29,8 @@ type Limits struct {
 	SummaryViews int
 	// ProbesPerRound and ProofPositions bound the views that one round asks about.
 	ProbesPerRound, ProofPositions int
-	// DeferralEpochs bounds all deferrals of an epoch's overdue reports together, from the close of that epoch.
-	DeferralEpochs uint64
+	// CosignWindow bounds the cosigned entries beyond the log's checkpoint.
+	CosignWindow uint64
 }
 
 const (
@@ -53,6 +53,6 @@ func (l Limits) WithDefaults() Limits {
 		SummaryViews:            cmp.Or(l.SummaryViews, 64),
 		ProbesPerRound:          cmp.Or(l.ProbesPerRound, 4),
 		ProofPositions:          cmp.Or(l.ProofPositions, 128),
-		DeferralEpochs:          cmp.Or(l.DeferralEpochs, 4),
+		CosignWindow:            cmp.Or(l.CosignWindow, 1<<15),
 	}
 }

@@ -141,7 +141,6 @@ func TestRelayingAndLagShareOneDeferralBound(t *testing.T) {
 	c := newCluster(t, 0)
 	c.isCensored = func(transaction *protocol.Transaction) bool { return transaction.Commitment != nil }
 	for epoch := range uint64(6) {
-		c.setLagging(epoch%2 == 1)
 		c.finishEpoch(epoch)
 	}
 	c.requireOutcomes("consistent", "unverified:commitment_missing")
@@ -177,7 +176,6 @@ func TestDowntimeExtendsTheDeferral(t *testing.T) {
 	writeKey(c.server, "key", "second")
 	c.finishEpoch(6)
 	c.setReplayStopped(true)
-	c.setLagging(true)
 	for _, m := range c.members {
 		c.startMember(m)
 	}
@@ -262,7 +260,6 @@ func TestPaddedBranchIsConvictedDuringLagAndWithoutBudget(t *testing.T) {
 	branch := forkPadded(c.server, 50)
 	writeKey(c.server, "key", "revoked")
 	c.advanceTime(0)
-	c.setLagging(true)
 	c.floodReceipts(branch)
 	observations := readKeys(branch, "key")
 	c.attestView(observations[0].Checkpoint, 0, 1, 2, 3)

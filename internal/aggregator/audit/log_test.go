@@ -43,6 +43,13 @@ func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue
 	return slices.DeleteFunc(slices.Clone(l.missingValues), func(value audit.MissingValue) bool { return value.Index < size }), !l.isUnscanned
 }
 
+func (l *memoryLog) GetCheckpointSize() uint64 { return l.status.Checkpoint.Size }
+
+func (l *memoryLog) AddCheckpoint(checkpoint protocol.Checkpoint) error {
+	l.status.Checkpoint = checkpoint
+	return nil
+}
+
 func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
 	switch {
 	case size > l.status.Size:

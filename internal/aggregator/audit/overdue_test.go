@@ -9,7 +9,6 @@ import (
 
 func TestBacklogThatTheServerCausesIsUnverifiedWithinTwoEpochs(t *testing.T) {
 	c := newCluster(t, 0)
-	c.setLagging(true)
 	c.attestView(c.signPaddedView(100), 0, 1, 2)
 	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - 1)
 	c.isLedgerRefusing = true // as long as a fork's winning branch may
@@ -19,18 +18,15 @@ func TestBacklogThatTheServerCausesIsUnverifiedWithinTwoEpochs(t *testing.T) {
 	c.requireOutcomes("unverified:view_unresolved")
 }
 
-// The fourth member is silent, so the verdict needs the reports of the third, which was slow earlier and is now kept behind.
+// The fourth member is silent, so the verdict needs the reports of the third, which was down earlier and is now kept behind.
 func TestLocalDelayEndsWhenPeersReportTheEpochOverdue(t *testing.T) {
 	c := newCluster(t, 0)
-	closeHeight := c.genesis.Ledger.WindowEndHeight(0)
-	c.setLagging(true)
-	c.members[2].log.status.IsSlow = true
-	c.attestView(c.signPaddedView(100), 0, 1, 2)
+	c.setReplayStopped(true)
+	c.attestView(writeKey(c.server, "key", "withheld"), 0, 1, 2)
 	c.members[3].core = nil
-	c.runToHeight(closeHeight)
-	c.members[2].log.status.IsSlow = false
+	c.suspendMembers(1, c.genesis.Ledger.BoundaryHeight(0)-2, true)
 	c.finishEpoch(0)
-	c.requireOutcomes("unverified:view_unresolved")
+	c.requireOutcomes("unverified:log_withheld")
 }
 
 func TestSlowValuesAreDeferredOnlyUntilAViewIsMissing(t *testing.T) {
@@ -64,20 +60,12 @@ func TestBacklogAfterALocalDelayIsNotOverdue(t *testing.T) {
 			c.runToHeight(endHeight)
 			c.members = members
 		},
-		"slow replay": func(c *cluster, endHeight uint64) {
-			c.setSlow()
-			c.runToHeight(endHeight)
-			for _, m := range c.members {
-				m.log.status.IsSlow = false
-			}
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 0)
 			closeHeight := c.genesis.Ledger.WindowEndHeight(0)
 			c.runToHeight(closeHeight - 50)
 			c.setReplayStopped(true)
-			c.setLagging(true)
 			view := writeKey(c.server, "key", "second")
 			delayMembers(c, closeHeight-5)
 			c.runBlocks(2)
@@ -90,5 +78,19 @@ func TestBacklogAfterALocalDelayIsNotOverdue(t *testing.T) {
 				t.Errorf("%d overdue reports were sent; expected none", overdueCount)
 			}
 		})
+	}
+}
+
+// Two members hold the confirmed log. A third has cosigned it and is silent, and the fourth waits for its link.
+func TestSlowLinksMakeNoHonestServerUnverified(t *testing.T) {
+	c := newCluster(t, 0)
+	c.members[2].core, c.members[3].isReplayStopped = nil, true
+	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 3)
+	c.finishEpoch(6)
+	c.setReplayStopped(false)
+	c.finishEpoch(7)
+	c.requireOutcomes(slices.Repeat([]string{"consistent"}, 8)...)
+	if overdueCount := c.countReports(isOverdue); overdueCount > 0 {
+		t.Errorf("%d overdue reports were sent; expected none", overdueCount)
 	}
 }

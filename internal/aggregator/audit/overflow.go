@@ -86,7 +86,7 @@ func (c *Core) drainOverflow() {
 }
 
 func (c *Core) drainSegment(held *segment) (isEmpty bool) {
-	if (held.nextSize > c.log.Size || held.isCompared) && !c.hasViewCapacity(held.nextSize) && !c.isConvicted() {
+	if (held.nextSize > c.getCheckpointedSize() || held.isCompared) && !c.hasViewCapacity(held.nextSize) && !c.isConvicted() {
 		return false
 	}
 	batch := c.scanStored(makeOverflowPrefix(held.epoch), makeOverflowKey(held.epoch, held.nextSize), c.limits.OverflowBatch)
@@ -95,7 +95,7 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 		if !c.decodeValue(stored, &checkpoint) {
 			return false
 		}
-		if status := c.compareView(checkpoint.TreeHead); status != protocol.ViewMatched {
+		if status := c.foldView(checkpoint); status != protocol.ViewMatched {
 			opened := c.reopenView(checkpoint.TreeHead, held.epoch)
 			if opened == nil {
 				opened = c.insertView(checkpoint, held.epoch, status)
@@ -103,7 +103,7 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 			if opened != nil {
 				opened.suspensionMillis = min(opened.suspensionMillis, held.suspensionMillis)
 			} else if !c.isConvicted() {
-				held.nextSize, held.isCompared = checkpoint.Size, checkpoint.Size <= c.log.Size
+				held.nextSize, held.isCompared = checkpoint.Size, checkpoint.Size <= c.getCheckpointedSize()
 				return false
 			}
 		}
@@ -113,10 +113,10 @@ func (c *Core) drainSegment(held *segment) (isEmpty bool) {
 	return len(batch) < c.limits.OverflowBatch || held.nextSize > held.largest.Size
 }
 
-// findLargestUnknown returns the largest view through epoch that is beyond the log, or nil.
+// findLargestUnknown returns the largest view through epoch that neither this node nor an honest peer can compare with its log, or nil.
 func (c *Core) findLargestUnknown(epoch uint64) *protocol.Checkpoint {
 	largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return held.epoch <= epoch }), epoch)
-	if largest == nil || largest.Size <= c.getCheckpointedSize() {
+	if largest == nil || largest.Size <= max(c.getCheckpointedSize(), c.tip.GetAvailableSize()) {
 		return nil
 	}
 	return largest

@@ -41,6 +41,8 @@ type Summary struct {
 	OverflowEpoch *uint64
 	// Views are the checkpoint of the sender's log, its views in memory, and the largest of each epoch on disk.
 	Views []protocol.Checkpoint
+	// Cosignature is the sender's latest, or nil.
+	Cosignature *protocol.Cosignature
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
 }
@@ -58,6 +60,7 @@ func (s *Summary) Code(c *wire.Codec) {
 		c.Uint(s.OverflowEpoch)
 	}
 	wire.List(c, &s.Views, maxMessageViews)
+	wire.Optional(c, &s.Cosignature)
 	wire.List(c, &s.Evidence, 1)
 }
 
@@ -93,6 +96,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, LastHead: c.getLastHead(), IsComplete: true}
+	summary.Cosignature = c.GetLastCosignature()
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -131,6 +135,10 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
 	c.recordStoppedHead(peer, answer, summary.LastHead)
+	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
+	if summary.Cosignature != nil {
+		c.confirmations.receiveCosignature(*summary.Cosignature, c.nowMillis)
+	}
 	if !summary.IsComplete || !c.NeedsCompleteSummary(peer) || c.isRepeatedAnswer(peer, answer) {
 		c.ReceiveGossip(&Gossip{Views: summary.Views, Evidence: summary.Evidence})
 		return

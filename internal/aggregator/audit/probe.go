@@ -55,8 +55,8 @@ func (c *Core) scheduleProbes() {
 	c.nextProbeRoundMillis = c.nowMillis + probeRoundMillis
 	var beyond ProofRequest
 	for _, held := range slices.Backward(c.views[c.searchViews(c.getCheckpointedSize()+1):]) {
-		// A lagging replay is known to reach only the views within its own checkpoint.
-		if len(beyond.Positions) == c.limits.ProbesPerRound || (c.log.IsLagging && held.Size <= c.log.Checkpoint.Size) {
+		// The replay is known to reach only what an honest peer holds.
+		if len(beyond.Positions) == c.limits.ProbesPerRound || (c.tip != nil && held.Size <= c.tip.GetAvailableSize()) {
 			break
 		}
 		if !held.hasEvidence && c.nowMillis >= max(held.nextProbeMillis, held.addedMillis+probeDelayMillis) {
@@ -69,6 +69,10 @@ func (c *Core) scheduleProbes() {
 		c.effects.ProofRequests = append(c.effects.ProofRequests, beyond)
 	}
 	c.requestProofsBelowHashes()
+	if size := c.suspension.retained.Size; c.lacksRetainedHead() && size <= c.getCheckpointedSize() && c.nowMillis >= c.nextRetainedProofMillis {
+		c.nextRetainedProofMillis = c.nowMillis + probeIntervalMillis
+		c.effects.ProofRequests = append(c.effects.ProofRequests, ProofRequest{c.log.Checkpoint, []uint64{size}})
+	}
 }
 
 // requestProofsBelowHashes takes the views of the earliest epoch first, so that new ones cannot delay its verdict.
@@ -101,13 +105,16 @@ func (c *Core) AddProof(checkpoint protocol.Checkpoint, proof *protocol.RangePro
 	for prefix := range proven.PrefixHeads() {
 		prefixes[prefix.Size] = prefix
 	}
+	if isOnLog && c.lacksRetainedHead() && prefixes[c.suspension.retained.Size] == c.suspension.retained && c.suspension.retained.Size <= c.log.Size {
+		c.dropRetainedHead()
+	}
 	var differing []*view
 	c.removeViews(c.searchViews(checkpoint.Size+1), func(held *view) bool {
 		prefix, hasCut := prefixes[held.Size]
 		if hasCut && prefix != held.TreeHead && !held.hasEvidence {
 			differing = append(differing, held)
 		}
-		return hasCut && prefix == held.TreeHead && isOnLog && held.Size <= c.log.Size
+		return hasCut && prefix == held.TreeHead && isOnLog && held.Size <= c.getCheckpointedSize()
 	})
 	addEquivocation := func(smaller protocol.Checkpoint) {
 		if narrowed, err := proven.Narrow(smaller.Size); err == nil {

@@ -156,7 +156,7 @@ var ErrReceiptBudget = protocol.Errorf(protocol.CodeOverloaded, "the budget for 
 func (c *Core) AddReceipts(receipts *Receipts) error {
 	pending, err := c.addReceipts(receipts)
 	// While the replay lags, every recent receipt is pending.
-	if pending != nil && (!c.log.IsLagging || pending.isConflicting) && len(c.effects.Gossip.Receipts) < maxGossipReceipts {
+	if pending != nil && (c.log.Size >= c.log.Proposal.Head.Size || pending.isConflicting) && len(c.effects.Gossip.Receipts) < maxGossipReceipts {
 		c.effects.Gossip.Receipts = append(c.effects.Gossip.Receipts, *receipts)
 	}
 	return err
@@ -216,13 +216,16 @@ func (c *Core) findKnownSize() uint64 {
 	return c.log.Checkpoint.Size
 }
 
+// maxWaitEpochs bounds the wait of convicting receipts for the write that they missed, that of a view for its proof, and that of a proof for the ledger.
+const maxWaitEpochs = 4
+
 // getStage depends on the replay's progress, because a lagging replay reaches the write that a read missed at any later time.
 func (c *Core) getStage(upload *pendingReceipts) waitStage {
 	ageMillis := c.nowMillis - upload.addedMillis
-	switch isBehind := c.log.IsLagging || c.log.Size < upload.awaitedSize; {
+	switch isBehind := c.log.Size < c.log.Proposal.Head.Size || c.getCheckpointedSize() < upload.awaitedSize; {
 	case ageMillis < differenceTimeoutMillis:
 		return stageWaiting
-	case isBehind && ageMillis < c.limits.DeferralEpochs*c.getEpochMillis():
+	case isBehind && ageMillis < maxWaitEpochs*c.getEpochMillis():
 		return max(stageTimedOut, upload.examinedStage)
 	}
 	return stageEnded
@@ -237,7 +240,7 @@ func (c *Core) examinePendingReceipts() {
 		if c.nowMillis <= upload.addedMillis+awaitedSizeMillis || knownSize < upload.awaitedSize {
 			upload.awaitedSize = knownSize
 		}
-		hasNewEntries := (upload.isLookupPending || (upload.dueSize <= c.log.Size && upload.examinedSize < c.log.Size)) && examinedCount < c.limits.OverflowBatch
+		hasNewEntries := (upload.isLookupPending || (upload.dueSize <= c.getCheckpointedSize() && upload.examinedSize < c.getCheckpointedSize())) && examinedCount < c.limits.OverflowBatch
 		if hasNewEntries {
 			examinedCount += len(upload.Observations)
 		}
@@ -256,7 +259,7 @@ func (c *Core) examinePendingReceipts() {
 
 // examineUpload reports whether upload has convicted or needs no further examination.
 func (c *Core) examineUpload(upload *pendingReceipts, stage waitStage) bool {
-	upload.examinedSize, upload.examinedStage = c.log.Size, stage
+	upload.examinedSize, upload.examinedStage = c.getCheckpointedSize(), stage
 	selected := c.selectReceipt(upload.Observations)
 	best, isReached := selected.best, selected.isReached
 	if upload.isLookupPending = selected.isLookupPending; upload.isLookupPending {

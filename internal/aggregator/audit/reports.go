@@ -17,6 +17,8 @@ type relay struct {
 	replayed, pending *protocol.Commitment
 	requestedHeight   uint64
 	requestedMillis   uint64
+	// nextConfirmationMillis is the earliest time of the next Effects.UnconfirmedView.
+	nextConfirmationMillis uint64
 }
 
 // AddCommitment takes an unverified commitment from the server.
@@ -38,7 +40,7 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	}
 	missing = slices.Concat(missing, c.listMissingStart(), c.listMissingBundles())
 	held := c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))
-	proofs, omitsValues := c.listMissingProofs(), c.log.OmitsValues && c.tip.HasRulesVersion(3)
+	proofs, omitsValues := append(c.listMissingProofs(), c.listMissingCheckpoint()...), c.log.OmitsValues && c.tip.HasRulesVersion(3)
 	missing = append(missing, proofs...)
 	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
@@ -48,13 +50,9 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
 		}
 	}
-	var omitted omission
-	if !c.log.IsDiskFull {
-		c.recordPresence() // Space can become free between two blocks.
-		omitted = c.findOmission(c.findCommitmentWithin(c.getProvidedSize()))
-	}
+	omitted := c.findOmission()
 	c.requestCommitment(omitted.reason)
-	for _, report := range c.updateDeadline(omitted, len(proofs) > 0) {
+	for _, report := range c.listOverdueReports(omitted, len(proofs) > 0) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: &report}})
 	}
 	return missing
@@ -96,8 +94,13 @@ func (c *Core) listMissingProofs() []protocol.Transaction {
 	return proofs
 }
 
-// getRequiredSize returns the least commitment size that covers the ledger's views and this node's bundle.
+// getRequiredSize returns the least commitment size that covers the views of epoch, and the heads that were confirmed by its end.
 func (c *Core) getRequiredSize(epoch uint64) uint64 {
+	return max(c.getViewSize(epoch), c.confirmations.getDueSize(epoch))
+}
+
+// getViewSize returns the least commitment size that covers the ledger's views and this node's bundle.
+func (c *Core) getViewSize(epoch uint64) uint64 {
 	size := c.tip.GetRequiredSize(epoch)
 	if bundle := c.findBundle(epoch); bundle != nil && bundle.Folded != nil {
 		size = max(size, bundle.Folded.Size)

@@ -1,8 +1,6 @@
 package audit
 
 import (
-	"cmp"
-
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -49,16 +47,35 @@ func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 	return &last, c.err
 }
 
-// getLastHead returns a head that extends every one that this node has cosigned.
-func (c *Core) getLastHead() protocol.TreeHead {
-	if _, isUnproven := c.findView(c.suspension.retained); isUnproven {
-		return c.suspension.retained // Nothing was cosigned since the snapshot.
+// requestLastConfirmation asks the servers of a retired log for the cosignatures that the peers do not show. It does so at once, because the servers may stop.
+func (c *Core) requestLastConfirmation() {
+	if c.suspension.isRetired && c.tip != nil && !c.isConvicted() && c.nowMillis >= c.relay.nextConfirmationMillis &&
+		c.log.Checkpoint.Size > max(c.confirmations.getConfirmedSize(), c.final.LatestCommitment().Size) {
+		c.relay.nextConfirmationMillis, c.effects.UnconfirmedView = c.nowMillis+c.parameters.BlockIntervalMillis, new(c.log.Checkpoint.TreeHead)
 	}
-	size := c.config.Log.GetStatus().Size
-	if size == 0 {
-		return new(protocol.Frontier).Head()
+}
+
+// AddConfirmation takes an unverified confirmation from a server.
+func (c *Core) AddConfirmation(confirmation *protocol.Confirmation) {
+	for _, compact := range confirmation.Cosignatures {
+		if head, err := c.config.Log.HeadAt(max(1, compact.Size)); c.checkLogError(err) {
+			c.confirmations.receiveCosignature(protocol.Cosignature{
+				ConfigurationSequence: confirmation.ConfigurationSequence, Member: compact.Member, Head: head, Signature: compact.Signature,
+			}, c.nowMillis)
+		}
 	}
-	head, err := c.config.Log.HeadAt(size)
-	c.err = cmp.Or(c.err, err)
-	return head
+}
+
+// listMissingCheckpoint returns a retired log's confirmed checkpoint while no commitment at the tip covers it.
+func (c *Core) listMissingCheckpoint() []protocol.Transaction {
+	checkpoint := c.log.Checkpoint
+	if !c.tip.NeedsConfirmedCheckpoint(checkpoint.Size) || checkpoint.Size > c.confirmations.getConfirmedSize() || c.isConvicted() {
+		return nil
+	}
+	confirmation, confirmationErr := protocol.NewDetachedConfirmation(checkpoint.Size, c.confirmations.getQuorum(), c.config.Log.ReadNode)
+	proof, err := c.config.Log.Prove(checkpoint.Size, c.tip.LatestCommitment().Size)
+	if !c.checkLogError(confirmationErr) || !c.checkLogError(err) {
+		return nil
+	}
+	return []protocol.Transaction{{Confirmed: &protocol.ConfirmedCheckpoint{Checkpoint: checkpoint, Confirmation: *confirmation, Proof: proof}}}
 }

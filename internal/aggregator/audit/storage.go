@@ -18,6 +18,7 @@ const (
 	kindSuspension   = 'c'
 	kindHeader       = 'h'
 	kindHandover     = 'k'
+	kindCosignatures = 'q'
 	kindSegment      = 's'
 	kindStartVotes   = 't' // of earlier releases; ignored
 	kindView         = 'v'
@@ -127,6 +128,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = &c.suspension
 	case kindHandover:
 		value = &c.handover
+	case kindCosignatures:
+		value = c.confirmations
 	case kindView:
 		value = appendNew(&c.views)
 	case kindBundle:

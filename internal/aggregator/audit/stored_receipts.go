@@ -125,7 +125,7 @@ func (c *Core) examineStoredReceipt(key string, stored *storedReceipt, examinedK
 			upload.Observations = append(upload.Observations, sibling.observation)
 		}
 	}
-	if c.header.epoch > stored.epoch+c.limits.DeferralEpochs {
+	if c.header.epoch > stored.epoch+maxWaitEpochs {
 		stage = stageEnded
 	}
 	if !c.examineUpload(upload, stage) {

@@ -37,7 +37,7 @@ type suspensionState struct {
 	evidence *protocol.Evidence
 	// overdueSize, unless it is 0, is the least size of a commitment for overdueEpoch that settles this node's overdue reports.
 	overdueEpoch, overdueSize uint64
-	// retained is the log's checkpoint before the latest snapshot.
+	// retained is the log's head before the latest snapshot, or zero once the log is known to stand for it.
 	retained protocol.TreeHead
 }
 
@@ -68,6 +68,8 @@ func (c *Core) findSuspension() Suspension {
 		return SuspensionNotMember
 	case !c.cosigner.hasHandover:
 		return SuspensionHandover
+	case c.lacksRetainedHead() || !c.hasRecoveredHeads():
+		return SuspensionMissingView
 	case c.hasMissingView():
 		return SuspensionMissingView
 	case c.isStillOverdue():
@@ -91,7 +93,7 @@ func (c *Core) recordOverdue(epoch uint64, omitted omission) {
 	if omitted.unaccounted == nil && c.log.Checkpoint.Size == 0 && c.tip.LatestCommitment().Size == 0 && len(c.tip.Views) == 0 {
 		return // The server needs cosignatures for its first commitment.
 	}
-	state, size := &c.suspension, max(c.getRequiredSize(epoch), omitted.neededSize)
+	state, size := &c.suspension, max(c.getViewSize(epoch), omitted.neededSize)
 	if omitted.neededSize == 0 && omitted.unaccounted != nil {
 		size = max(size, omitted.unaccounted.Size)
 	}

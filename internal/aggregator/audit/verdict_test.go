@@ -87,18 +87,6 @@ func TestUnverifiedEpochIsFollowedByConsistentOne(t *testing.T) {
 	}
 }
 
-func TestOwnLagIsNotOverdue(t *testing.T) {
-	c := newCluster(t, 0)
-	c.setReplayStopped(true)
-	c.setSlow()
-	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
-	c.finishEpoch(1)
-	c.requireOutcomes()
-	c.setReplayStopped(false)
-	c.runBlocks(20)
-	c.requireOutcomes("consistent", "consistent")
-}
-
 func TestLogThatPeersHoldIsNotOverdue(t *testing.T) {
 	c := newCluster(t, 0)
 	c.members[0].isReplayStopped, c.members[1].isReplayStopped = true, true
@@ -134,11 +122,9 @@ func TestViewBelowSnapshotIsNotOverdue(t *testing.T) {
 func TestEndlessReplayEndsUnverified(t *testing.T) {
 	c := newCluster(t, 0)
 	c.setReplayStopped(true)
-	c.setSlow()
 	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
-	c.finishEpoch(3)
-	c.requireOutcomes()
-	c.finishEpoch(6)
+	c.announceBacklog()
+	c.finishEpoch(5)
 	c.requireOutcomes(slices.Repeat([]string{"unverified:log_withheld"}, 6)...)
 }
 

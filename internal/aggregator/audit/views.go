@@ -40,16 +40,22 @@ func (v *view) Code(c *wire.Codec) {
 	c.Bool(&v.hasEvidence)
 }
 
-// CompareView returns the status of view in log, without checking its signature.
-// A view below the hashes that the log retains is unknown. So is one that differs from the log only beyond its checkpoint, where the server may have abandoned it.
+// CompareView returns the status of view in log, without checking its signature. Above the log's checkpoint
+// it is unknown: no signed view would stand for a match, and a conflict with a proposal is no evidence.
 func CompareView(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
+	if view.Size > log.GetCheckpointSize() {
+		return protocol.ViewUnknown, nil
+	}
+	return CompareHead(log, view)
+}
+
+// CompareHead compares view with all entries of log. One below the hashes that the log retains is unknown.
+func CompareHead(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	switch head, err := log.HeadAt(view.Size); {
 	case isAbsent(err):
 		return protocol.ViewUnknown, nil
 	case err != nil:
 		return 0, err
-	case head != view && view.Size > log.GetStatus().Checkpoint.Size:
-		return protocol.ViewUnknown, nil
 	case head != view:
 		return protocol.ViewConflicting, nil
 	}
@@ -79,7 +85,23 @@ func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
 	return status
 }
 
-// getCheckpointedSize counts the replayed entries that are under the log's checkpoint. The log cannot refute an open view beyond them.
+func (c *Core) containsHead(head protocol.TreeHead) bool {
+	if head.Size == 0 {
+		return true
+	}
+	status, err := CompareHead(c.config.Log, head)
+	return c.checkLogError(err) && status == protocol.ViewMatched
+}
+
+// foldView is compareView, after making a signed view that matches above the log's checkpoint the new one.
+func (c *Core) foldView(view protocol.Checkpoint) protocol.ViewStatus {
+	if view.Size > c.config.Log.GetCheckpointSize() && c.containsHead(view.TreeHead) && c.config.Identity.VerifyCheckpoint(view) == nil {
+		c.checkLogError(c.config.Log.AddCheckpoint(view))
+	}
+	return c.compareView(view.TreeHead)
+}
+
+// getCheckpointedSize returns the size up to which views are compared with the log.
 func (c *Core) getCheckpointedSize() uint64 { return min(c.log.Size, c.log.Checkpoint.Size) }
 
 // searchViews returns the index of the first view of at least size.
@@ -100,7 +122,7 @@ func (c *Core) openView(checkpoint protocol.Checkpoint, epoch uint64) (*view, er
 	if held := c.reopenView(checkpoint.TreeHead, epoch); held != nil {
 		return held, nil
 	}
-	status := c.compareView(checkpoint.TreeHead)
+	status := c.foldView(checkpoint)
 	if status == protocol.ViewMatched {
 		return nil, nil
 	}
@@ -134,8 +156,8 @@ func (c *Core) reopenView(head protocol.TreeHead, epoch uint64) *view {
 
 // hasViewCapacity counts the views within the log apart from those beyond it, which the server can keep there.
 func (c *Core) hasViewCapacity(size uint64) bool {
-	count := c.searchViews(c.log.Size + 1)
-	if size > c.log.Size {
+	count := c.searchViews(c.getCheckpointedSize() + 1)
+	if size > c.getCheckpointedSize() {
 		count = len(c.views) - count
 	}
 	return count < c.limits.Views
@@ -166,8 +188,8 @@ func (c *Core) adoptView(checkpoint protocol.Checkpoint, epoch uint64) bool {
 	return err == nil
 }
 
-// RetainLog opens the log's own checkpoint. Call it before the log is replaced
-// by a snapshot, because it stands for every view that was matched.
+// RetainLog opens the log's own checkpoint and stores its head. Call it before the log is replaced
+// by a snapshot, because they stand for every view that was matched and every head that was cosigned.
 func (c *Core) RetainLog() {
 	c.refreshLog()
 	if checkpoint := c.log.Checkpoint; checkpoint.Size > 0 {
@@ -177,9 +199,8 @@ func (c *Core) RetainLog() {
 			c.putValue(makeViewKey(c.views[index]), c.views[index])
 		}
 		c.requireView(checkpoint)
-		c.suspension.retained = checkpoint.TreeHead
-		c.putSuspension()
 	}
+	c.retainLastHead()
 }
 
 // CheckClient records the arrival of an attestation. It returns the epoch to acknowledge, or an error unless this node serves client now.
@@ -249,18 +270,25 @@ func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, 
 func (c *Core) refreshLog() {
 	previous := c.log
 	c.log = c.config.Log.GetStatus()
+	if c.log.Size != previous.Size || c.log.Proposal != previous.Proposal || c.tip == nil {
+		c.foldOpenViews()
+	}
 	hasGrown := c.log.Size != previous.Size || c.log.Checkpoint != previous.Checkpoint
 	if hasGrown || c.log.ValuesSize != previous.ValuesSize {
 		c.needsReconcile, c.scan.isCurrent = true, false
 	}
 	hasNewHashes := c.log.FirstHashSize != previous.FirstHashSize
+	if latest := c.cosigner.latest; hasNewHashes || (hasGrown && latest != nil && !c.containsHead(latest.Head)) {
+		c.cosigner.latest = nil
+		c.confirmations.dropUnmatched()
+	}
 	if hasNewHashes {
 		c.scan.isCurrent = false
 		for _, held := range c.segments {
 			held.isCompared = false
 		}
 	}
-	c.removeViews(c.searchViews(c.log.Size+1), func(held *view) bool {
+	c.removeViews(c.searchViews(c.getCheckpointedSize()+1), func(held *view) bool {
 		isCurrent := !hasNewHashes && (!hasGrown || held.Size < c.log.FirstHashSize)
 		if held.isConflicting || (held.isCompared && isCurrent) {
 			return false
@@ -269,6 +297,16 @@ func (c *Core) refreshLog() {
 		held.isCompared, held.isConflicting = true, status == protocol.ViewConflicting
 		return status == protocol.ViewMatched
 	})
+}
+
+// foldOpenViews folds the largest open view that the log has reached beyond its checkpoint.
+func (c *Core) foldOpenViews() {
+	for _, held := range slices.Backward(c.views[c.searchViews(c.getCheckpointedSize()+1):c.searchViews(c.log.Size+1)]) {
+		if c.foldView(held.Checkpoint) == protocol.ViewMatched {
+			c.log = c.config.Log.GetStatus()
+			return
+		}
+	}
 }
 
 // removeViews removes the views below endIndex for which isRemoved returns true.

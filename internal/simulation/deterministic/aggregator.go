@@ -202,6 +202,20 @@ func (a *aggregator) sendRequests(effects *audit.Effects) {
 			}
 		})
 	}
+	for _, server := range w.endpoints {
+		if r, isHonest := server.(*serverReplica); isHonest && len(effects.Offer) > 0 {
+			w.countEvent("offer of cosignatures")
+			w.send(a.process, r.process, func() { r.updateCosigning(func() { r.cosigning.AddOffer(r.getNow(), effects.Offer) }) })
+		}
+		if view := effects.UnconfirmedView; view != nil {
+			confirm := func(respond func(*protocol.DetachedConfirmation)) { server.confirm(a.process, *view, respond) }
+			callAndHold(w, a.process, server.getProcess(), confirm, func(detached *protocol.DetachedConfirmation) {
+				if detached != nil {
+					a.step(func() { a.core.AddConfirmation(&detached.Confirmation) })
+				}
+			})
+		}
+	}
 	if effects.NeedsCommitment {
 		for _, server := range w.endpoints {
 			call(w, a.process, server.getProcess(), server.getCommitment, func(commitment *protocol.Commitment) { a.step(func() { a.core.AddCommitment(commitment) }) })

@@ -33,7 +33,6 @@ func (a *aggregator) fetchPages() {
 		a.fetchPage(source)
 	}
 	a.log.isLagging = a.selector.HasBacklog(w.nowMillis)
-	a.log.isSlow = a.log.isLagging && w.plan.replaysSlowly
 }
 
 func (a *aggregator) fetchPage(source logSource) {

@@ -45,7 +45,7 @@ func drawShrunkBounds(random *rand.Rand) bounds {
 	} {
 		*limit = 2 + random.IntN(3)
 	}
-	for _, limit := range []*uint64{&a.DeferralEpochs, &c.PendingEpochs, &c.ConvictionsPerEpoch, &b.sessionLimits.MaxUnattestedOperations, &b.pageEntries} {
+	for _, limit := range []*uint64{&c.PendingEpochs, &c.ConvictionsPerEpoch, &b.sessionLimits.MaxUnattestedOperations, &b.pageEntries} {
 		*limit = 2 + random.Uint64N(3)
 	}
 	return b

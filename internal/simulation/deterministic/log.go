@@ -140,8 +140,9 @@ type logCopy struct {
 	size       uint64
 	checkpoint protocol.Checkpoint
 	// proposal counts only if it is larger than checkpoint.
-	proposal          protocol.Proposal
-	isLagging, isSlow bool
+	proposal protocol.Proposal
+	// isLagging says that the replay has a backlog. Only the adversary reads it.
+	isLagging bool
 	// firstHashSize is the size below which entries and hashes await their backfill, or 0.
 	firstHashSize uint64
 }
@@ -177,11 +178,20 @@ func (r *logCopy) contains(head protocol.TreeHead) bool {
 
 // GetStatus implements audit.Log.
 func (r *logCopy) GetStatus() audit.LogStatus {
-	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Proposal: r.getProposal(), Checkpoint: r.checkpoint, IsLagging: r.isLagging, IsSlow: r.isSlow}
+	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Proposal: r.getProposal(), Checkpoint: r.checkpoint}
 	if r.size > 0 && r.branch.discardedIndex > 0 {
 		status.ValuesSize = min(r.size, r.branch.discardedIndex)
 	}
 	return status
+}
+
+// GetCheckpointSize implements audit.Log.
+func (r *logCopy) GetCheckpointSize() uint64 { return r.checkpoint.Size }
+
+// AddCheckpoint implements audit.Log.
+func (r *logCopy) AddCheckpoint(checkpoint protocol.Checkpoint) error {
+	r.checkpoint = checkpoint
+	return nil
 }
 
 // HeadAt implements audit.Log.

@@ -69,12 +69,12 @@ var adversaryMutants = map[string]mutant{
 	"full_table_drops_views": {Detection, []patch{{auditPath + "views.go", "c.overflowView(checkpoint, epoch)", ""}}},
 	"outdated_commitments_defer_without_bound": {Timeliness, []patch{
 		{"internal/contract/commitments.go", "return l.isUpgraded() && commitment.Epoch < l.NextEpoch", "return false"},
-		{auditPath + "overdue.go", "(deadline.isExpired || !c.canDefer(epoch))", "false"},
+		{auditPath + "overdue.go", " && c.deadline.mayAwaitLedger(c.deadline.closeTimes[epoch])", ""},
 		{"internal/ledger/consensus/selection.go", "s.selectFairly(classes[api.ClassRegistered], quota)", "s.selectInOrder(classes[api.ClassRegistered], quota)"},
 	}},
-	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "deadline.reports, c.countLateEpochs()", "deadline.reports, uint64(0)"}}},
+	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "if isCatchingUp || ", "if c.log.Size < c.log.Proposal.Head.Size || isCatchingUp || "}}},
 	"lag_discards_receipts": {Conviction, []patch{
-		{auditPath + "receipts.go", "selected := c.selectReceipt(upload.Observations)", "if c.log.IsLagging {\nreturn true\n}\nselected := c.selectReceipt(upload.Observations)"},
+		{auditPath + "receipts.go", "selected := c.selectReceipt(upload.Observations)", "if c.log.Size < c.log.Proposal.Head.Size {\nreturn true\n}\nselected := c.selectReceipt(upload.Observations)"},
 	}},
 	"budget_refuses_convicting_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "\tc.refreshLog()\n", "\tc.refreshLog()\nif !c.hasReceiptBudget() {\nreturn nil, ErrReceiptBudget\n}\n"},
@@ -82,7 +82,7 @@ var adversaryMutants = map[string]mutant{
 	"full_table_evicts_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "c.storeUpload(upload.Receipts)", ""}, {auditPath + "receipts.go", "c.storeUpload(c.receipts.uploads[0].Receipts)", ""},
 	}},
-	"local_gap_is_overdue": {NoGuess, []patch{{auditPath + "overdue.go", "held.proofRequestCount*probeIntervalMillis > c.getEpochMillis()+probeIntervalMillis", "true"}}},
+	"local_gap_is_overdue": {NoGuess, []patch{{auditPath + "overdue.go", "held.proofRequestCount*probeIntervalMillis > maxWaitEpochs*c.getEpochMillis()+probeIntervalMillis", "true"}}},
 	"C6_no_backpressure":   {NoGuess, []patch{{"internal/server/sequencing/pacing.go", "p.freeEntries <= 0 || p.freeBytes <= 0", "false"}}},
 	"first_source_is_kept": {NoGuess, []patch{
 		{selectorPath, "(needsRequest || (needsServer && state.isServer) || (demand >= DemandMissing && isStale(state)))", "(needsRequest || !state.wasAsked)"},

@@ -25,7 +25,7 @@ func removeSuspension(condition string) []patch {
 // confirmationMutants each remove one rule of confirmation or of migration.
 var confirmationMutants = map[string]mutant{
 	"C1_cosignature_quorum":          {Confirmation, []patch{{"protocol/confirmation.go", "members.Count() >= g.Group.Quorum()", "members.Count() >= g.Group.Quorum()-1"}}},
-	"C1_cosigns_before_the_replay":   {Confirmation, []patch{{auditPath + "cosign.go", "head.Size == c.log.Size && ", ""}}},
+	"C1_cosigns_before_the_replay":   {Confirmation, []patch{{auditPath + "cosign.go", "\t\tstate.latest = new(", "head = c.log.Proposal.Head\nstate.latest = new("}}},
 	"C1_no_handover":                 {Confirmation, removeSuspension("!c.cosigner.hasHandover")},
 	"C1_replaced_members_go_on":      {Confirmation, []patch{{auditPath + "cosign.go", "configuration := c.getActiveConfiguration()", "configuration := &c.config.Genesis.Log"}}},
 	"C2_evidence":                    {Suspension, removeSuspension("c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0)")},

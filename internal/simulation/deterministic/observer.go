@@ -204,6 +204,8 @@ func describeBody(t *protocol.Transaction) string {
 		return fmt.Sprintf("cross-check(cuts=%v)", t.CrossCheck.Proof.Cuts)
 	case t.Configure != nil:
 		return fmt.Sprintf("configure(first_epoch=%d)", t.Configure.FirstEpoch)
+	case t.Confirmed != nil:
+		return fmt.Sprintf("confirmed(size=%d)", t.Confirmed.Checkpoint.Size)
 	case t.Retire != nil:
 		return "retire"
 	case t.Evidence != nil:

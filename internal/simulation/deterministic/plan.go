@@ -84,8 +84,6 @@ type plan struct {
 	auditSchedule *auditSchedule
 	// pushesNoEntries leaves the aggregators to fetch the log, as when they are far behind.
 	pushesNoEntries bool
-	// replaysSlowly makes an aggregator with a backlog take itself for the cause, which defers its reports for longer.
-	replaysSlowly bool
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
 	bounds
@@ -175,7 +173,6 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.faultKinds = []faultKind{faultNoGossip, faultFork}
 	case directedSeedPeriod - 2: // Only the quorum of overdue reports keeps an honest server from being unverified.
 		p.cheat, p.hasFaultyAggregator, p.isolatesAggregator, p.isolatesVictim, p.replacedCount = cheat{}, true, true, false, 0
-		// The isolation must outlast the 4 epochs for which an aggregator defers a report while its peers hold the log.
 		p.faultKinds, p.faultSlots = []faultKind{faultFork, faultOutage}, 14*epochBlocks
 	case directedSeedPeriod - 7: // A validator loses its disk while its vote still lacks a quorum.
 		p.finality, p.validatorCount, p.faultyValidatorCount = protocol.FinalityQuorum, 4, 0

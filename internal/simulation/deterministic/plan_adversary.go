@@ -44,7 +44,7 @@ func (p *plan) drawTactics(random *rand.Rand) {
 	p.bounds, p.clientsLeave, p.clientLossRate = drawShrunkBounds(random), random.IntN(3) > 0, drawElement(random, 0, 0, 0.3)
 	p.cheatSlot, p.faultSlots = 5+random.Uint64N(2*epochBlocks), 4*epochBlocks
 	p.replacementSlot %= p.faultSlots - epochBlocks
-	p.replaysSlowly = random.IntN(3) == 0
+	p.auditLimits.CosignWindow = drawElement[uint64](random, 0, 8, 64)
 	// The checks of time, of false alarms and of receipts apply only without faults.
 	if random.IntN(3) > 0 {
 		p.faultKinds = nil
@@ -55,8 +55,8 @@ func (p *plan) drawTactics(random *rand.Rand) {
 		p.cheat = drawElement(random, findCheat("forked"), findCheat("distant"), drawElement(random, cheats...))
 	}
 	if p.isProviderHonest() && random.IntN(2) == 0 {
-		// The run outlasts every deferral of an overdue report.
-		p.listingSlot, p.faultSlots = drawElement[uint64](random, 0, epochBlocks), (p.auditLimits.DeferralEpochs+3)*epochBlocks
+		// The run outlasts the requests for a proof below the hashes.
+		p.listingSlot, p.faultSlots = drawElement[uint64](random, 0, epochBlocks), 7*epochBlocks
 	}
 	for _, candidate := range candidates {
 		// These raise an alarm by themselves, which would hide what the other tactics achieve.
@@ -83,11 +83,11 @@ func (p *plan) addAdversary(random *rand.Rand) {
 		p.hasFaultyAggregator, p.pushesNoEntries, p.tactics, p.faultSlots = true, true, []tactic{tacticSlowSource}, 3*epochBlocks
 	case 6:
 		p.loadHonestProvider()
-		p.auditLimits.Views, p.auditLimits.DeferralEpochs = 2, 2
+		p.auditLimits.Views = 2
 		p.tactics, p.listingSlot, p.faultSlots = []tactic{tacticOldViews}, 2*epochBlocks, 6*epochBlocks
 	case 7:
 		p.loadHonestProvider()
-		p.replicaRequestRate, p.replicaDelayMillis, p.pageEntries, p.auditLimits.DeferralEpochs = 0, 1, 2, 2
+		p.replicaRequestRate, p.replicaDelayMillis, p.pageEntries = 0, 1, 2
 		p.tactics, p.faultSlots = []tactic{tacticWriteFlood}, 3*epochBlocks
 	}
 }

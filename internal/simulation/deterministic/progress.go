@@ -9,7 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// verdictTimeoutEpochs bounds the time from an epoch's window to its final verdict: 4 epochs of deferrals,
+// verdictTimeoutEpochs bounds the time from an epoch's window to its final verdict: 4 epochs for a slow aggregator,
 // one for the deadline, a fork and finality, and one for the blocks that faulty validators and forks leave empty.
 const verdictTimeoutEpochs = 6
 
@@ -24,11 +24,9 @@ func (w *world) checkVerdictDelay() {
 	if w.observer.greatestHeight > w.genesis.Ledger.WindowEndHeight(epoch+verdictTimeoutEpochs)+w.countFaultDelayBlocks(epoch) {
 		w.failf(Timeliness, "epoch %d has no final verdict %d epochs after its window", epoch, verdictTimeoutEpochs)
 	}
-	if !w.plan.replaysSlowly {
-		for cheated := epoch; w.genesis.Ledger.BoundaryHeight(cheated+1) < w.observer.greatestHeight; cheated++ {
-			if w.cheatedEpochs[cheated] && w.genesis.Ledger.BoundaryHeight(cheated+1)+w.countFaultDelayBlocks(epoch) < w.observer.greatestHeight {
-				w.failf(Timeliness, "epoch %d covers a cheated client, but has no final verdict 2 epochs after its start", cheated)
-			}
+	for cheated := epoch; w.genesis.Ledger.BoundaryHeight(cheated+1) < w.observer.greatestHeight; cheated++ {
+		if w.cheatedEpochs[cheated] && w.genesis.Ledger.BoundaryHeight(cheated+1)+w.countFaultDelayBlocks(epoch) < w.observer.greatestHeight {
+			w.failf(Timeliness, "epoch %d covers a cheated client, but has no final verdict 2 epochs after its start", cheated)
 		}
 	}
 	if chain := w.observer.finalChain; w.convictionHeight > 0 && uint64(len(chain)) > w.convictionHeight && chain[w.convictionHeight].getLog().ConvictionCount == 0 {

@@ -170,7 +170,6 @@ func (f *Follower) appendPage(page *receivedPage) (response *api.Page, invalid *
 	}
 	f.replayMutex.Lock()
 	defer f.replayMutex.Unlock()
-	defer f.appendSpeed.startPage(len(page.response.Entries))()
 	response, decoded := &page.response, page.decoded
 	if size := f.store.Size(); page.start < size {
 		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.GetProposal().Head.Size > size) {

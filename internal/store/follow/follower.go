@@ -70,7 +70,6 @@ type Follower struct {
 
 	// replayMutex keeps the log's size from changing between the trimming of a page and its replay.
 	replayMutex sync.Mutex
-	appendSpeed speedMonitor
 	isLoading   atomic.Bool
 	// size is that of the log.
 	size wait.Value[uint64]
@@ -118,18 +117,10 @@ func (f *Follower) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// IsLagging reports whether the replay has a backlog, or is slow.
-func (f *Follower) IsLagging() bool {
-	return f.IsSlow() || (f.entries.HasBacklog() && !f.store.NeedsInitialState())
+// HasBacklog reports whether the node loads a listing, or its sources have more entries than one page.
+func (f *Follower) HasBacklog() bool {
+	return f.isLoading.Load() || (f.entries.HasBacklog() && !f.store.NeedsInitialState())
 }
-
-// IsSlow reports whether this node, not the source of the entries, limits the replay to less than an honest server may write.
-func (f *Follower) IsSlow() bool {
-	return f.isLoading.Load() || f.appendSpeed.isSlow()
-}
-
-// GetOverrun returns the total time by which this node has replayed pages slower than IsSlow allows. It never decreases.
-func (f *Follower) GetOverrun() time.Duration { return f.appendSpeed.getOverrun() }
 
 // followEntries loads a listing whenever the entries that follow the log are gone or too many.
 func (f *Follower) followEntries(ctx context.Context) error {
