@@ -37,10 +37,14 @@ type ownerCluster struct {
 }
 
 func startOwnerCluster(t *testing.T, retention time.Duration) *ownerCluster {
+	return startClusterWithSettings(t, deployment.Settings{Retention: retention})
+}
+
+func startClusterWithSettings(t *testing.T, settings deployment.Settings) *ownerCluster {
 	d := newTestDirectory(t)
+	settings.Ledger = deployment.Ledger{BlockInterval: 100 * time.Millisecond, EpochBlocks: 46}
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
-		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4,
-		Settings: deployment.Settings{Retention: retention, Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond, EpochBlocks: 46}},
+		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4, Settings: settings,
 	})
 	d.expectNoError(err)
 	t.Cleanup(cluster.Stop)
@@ -249,7 +253,8 @@ func TestKeyRotation(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
 	defer cancel()
 	traffic.Go(func() error {
-		for count := 1; last.Receipt.Log == (protocol.Hash{}) || last.Receipt.Log == c.cluster.Genesis.Log.Descriptor.ComputeID(); count++ {
+		// The first receipt of the successor may be for a write that the retired log applied but could not confirm.
+		for count, successorReceiptCount := 1, 0; successorReceiptCount < 2; count++ {
 			write, err := writer.CompareAndSet(ctx, "demo/key", last.Version, fmt.Append(nil, count))
 			if errors.Is(err, client.ErrUnknownOutcome) {
 				write, err = writer.WaitForWrite(ctx, write, client.WriteReceipted)
@@ -257,7 +262,9 @@ func TestKeyRotation(t *testing.T) {
 			if err != nil {
 				return fmt.Errorf("write %d: %w", count, err)
 			}
-			last = write
+			if last = write; last.Receipt.Log != (protocol.Hash{}) && last.Receipt.Log != c.cluster.Genesis.Log.Descriptor.ComputeID() {
+				successorReceiptCount++
+			}
 			if item, err := reader.Get(ctx, "demo/key"); err != nil || item.Version != write.Version {
 				return errors.Join(err, fmt.Errorf("read version %d after the receipt of version %d", item.Version, write.Version))
 			}

@@ -62,7 +62,7 @@ func TestMobileClient(t *testing.T) {
 func TestMobileClientAttestsAndCancelsAnOfflineWrite(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	c := startOwnerCluster(t, 0)
+	c := startClusterWithSettings(t, deployment.Settings{SignsUnconfirmed: true})
 	genesis, err := os.ReadFile(c.getPath("genesis.json"))
 	c.expectNoError(err)
 	config := mobile.NewConfig(string(genesis), t.TempDir())
