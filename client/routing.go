@@ -62,7 +62,7 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 	return routing.NewBalancer(slices.Concat(edges, servers), routing.BalancerOptions{
 		EdgeCount: len(edges),
 		RoundTrip: &l.network.roundTrip,
-		OnOutage:  func() { go l.network.checkStatusAfterFailure(l.network.ctx) },
+		OnOutage:  func(callEnded <-chan struct{}) { go l.network.pollStatus(callEnded) },
 		Replaced:  nodes.lifetime.Done(),
 		CheckConfiguration: func() error {
 			if l.network.current.Load() != l || l.nodeSet.Load() != nodes {
@@ -71,6 +71,18 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 			return nil
 		},
 	})
+}
+
+// pollStatus looks for new servers until callEnded, because those of a retired log refuse a call before the ledger shows its successor.
+func (n *Network) pollStatus(callEnded <-chan struct{}) {
+	for {
+		n.checkStatusAfterFailure(n.ctx)
+		select {
+		case <-callEnded:
+			return
+		case <-time.After(n.genesis.Ledger.EpochDuration() / failureCheckDivisor):
+		}
+	}
 }
 
 // restoreRouting makes a returning client start with the replica, the round trip and the TLS ticket of its previous session.

@@ -68,6 +68,19 @@ func TestFirstCallReachesTheSuccessor(t *testing.T) {
 	}
 }
 
+func TestRefusedCallReachesASuccessorThatAppearsLater(t *testing.T) {
+	f := newFixture(t)
+	network := must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: time.Millisecond}))
+	defer network.Close()
+	c := must(network.NewClient(client.Options{ManualAttestation: true}))
+	f.intercept(failWith(protocol.CodeUnavailable), f.servers...)
+	result := make(chan error)
+	go func() { result <- getError(c.Get(f.ctx, "alice/key")) }()
+	time.Sleep(3 * time.Second) // The call's first status check finds no successor.
+	f.restartWithSuccessor(protocoltest.NewLog())
+	expectError(t, <-result, nil)
+}
+
 func TestFailingProviderCannotFloodTheValidators(t *testing.T) {
 	f := newFixture(t)
 	c := f.newDefaultClient()

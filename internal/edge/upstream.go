@@ -78,7 +78,7 @@ func (e *edge) setServers(endpoints []protocol.Endpoint) error {
 		}
 		streamNodes, next.httpNodes = append(streamNodes, routing.NewNode(stream)), append(next.httpNodes, routing.NewNode(pool))
 	}
-	options := routing.BalancerOptions{AvoidsSlowServers: true, OnOutage: e.metrics.outages.Inc, CheckConfiguration: func() error {
+	options := routing.BalancerOptions{AvoidsSlowServers: true, OnOutage: func(<-chan struct{}) { e.metrics.outages.Inc() }, CheckConfiguration: func() error {
 		if e.upstream.Load() != next {
 			return errServersReplaced
 		}

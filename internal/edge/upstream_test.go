@@ -32,7 +32,7 @@ func startLargeReadPool(t *testing.T, roundTripSample time.Duration) (*serverPoo
 	t.Cleanup(func() { client.Close() })
 	roundTrip := new(routing.RoundTrip)
 	roundTrip.AddSample(roundTripSample)
-	pool := newLargeReadPool([]*routing.Node{routing.NewNode(client)}, roundTrip, routing.BalancerOptions{OnOutage: func() {}, CheckConfiguration: func() error { return nil }}, new(atomic.Uint32))
+	pool := newLargeReadPool([]*routing.Node{routing.NewNode(client)}, roundTrip, routing.BalancerOptions{OnOutage: func(<-chan struct{}) {}, CheckConfiguration: func() error { return nil }}, new(atomic.Uint32))
 	return pool, &stalledCount
 }
 

@@ -36,7 +36,7 @@ type BalancerOptions struct {
 	// Replaced is closed once CheckConfiguration fails. It ends the calls that silent servers hold.
 	Replaced <-chan struct{}
 	// OnOutage is called when no server has answered a call for a while. It must not block.
-	OnOutage func()
+	OnOutage func(callEnded <-chan struct{})
 }
 
 // Balancer spreads the calls of a process over the replicas of a log. It is safe for concurrent use.

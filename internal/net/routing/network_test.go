@@ -86,7 +86,7 @@ func runOnLink(t *testing.T, replicaCount int, initial link, test func(*testNetw
 		for _, node := range OrderNodes(nodes, 0) {
 			n.replicas = append(n.replicas, replicas[node])
 		}
-		n.Balancer = NewBalancer(nodes, BalancerOptions{RoundTrip: new(RoundTrip), CheckConfiguration: func() error { return nil }, OnOutage: func() { n.outageCount.Add(1) }})
+		n.Balancer = NewBalancer(nodes, BalancerOptions{RoundTrip: new(RoundTrip), CheckConfiguration: func() error { return nil }, OnOutage: func(<-chan struct{}) { n.outageCount.Add(1) }})
 		test(n)
 	})
 }

@@ -112,7 +112,9 @@ type replicaCall struct {
 	class    *requestClass
 	first    target
 
-	hasLimiterSlot, hasHedgeSlot, hasReportedOutage bool
+	hasLimiterSlot, hasHedgeSlot bool
+	// ended is nil until reportOutage, and is closed when the call ends.
+	ended chan struct{}
 }
 
 type configurationError struct{ error }
@@ -126,7 +128,7 @@ func isConfigurationError(err error) bool {
 
 // finishWithFailover runs a Call whose first attempt is pending, which went to replica at uptime startedAt.
 func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pending transport.PendingCall, startedAt time.Duration) (Response, error) {
-	defer c.releaseSlots()
+	defer c.releaseResources()
 	b := c.balancer
 	c.first.node = replica
 	if c.first.start(startedAt); pending.IsSent() {
@@ -188,23 +190,26 @@ func (c *replicaCall) admitRetry(ctx context.Context, lastErr error) error {
 	return c.acquireLimiter(ctx, lastErr)
 }
 
-func (c *replicaCall) releaseSlots() {
+func (c *replicaCall) releaseResources() {
 	if c.releaseLimiter(false); c.hasHedgeSlot {
 		<-c.balancer.hedgeSlots
+	}
+	if c.ended != nil {
+		close(c.ended)
 	}
 }
 
 // getOutageTime returns when reportOutage is due for the failover that began at failoverAt. c may be nil.
 func (c *replicaCall) getOutageTime(failoverAt time.Duration) time.Duration {
-	if c == nil || c.hasReportedOutage || failoverAt == never {
+	if c == nil || c.ended != nil || failoverAt == never {
 		return never
 	}
 	return failoverAt + c.balancer.options.RoundTrip.ExtendTimeout(outageDelay)
 }
 
 func (c *replicaCall) reportOutage() {
-	c.hasReportedOutage = true
-	c.balancer.options.OnOutage()
+	c.ended = make(chan struct{})
+	c.balancer.options.OnOutage(c.ended)
 }
 
 // isOversized reports whether no valid exchange has byteCount bytes. c may be nil.
