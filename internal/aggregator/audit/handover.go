@@ -16,6 +16,8 @@ type handover struct {
 	proof *ledgerapi.FinalState
 	// stoppedHeads is volatile.
 	stoppedHeads map[protocol.PublicKey]*stoppedHead `sample:"-"`
+	// answerHeights is volatile, and has the tip height at each peer's latest summary.
+	answerHeights map[protocol.PublicKey]uint64 `sample:"-"`
 }
 
 // Code implements wire.Message.
@@ -40,7 +42,7 @@ func (c *Core) recordTakeover(proof *ledgerapi.FinalState) {
 		c.putValue(string(kindHandover), &c.handover)
 	}
 	if c.handover.stoppedHeads == nil {
-		c.handover.stoppedHeads = map[protocol.PublicKey]*stoppedHead{}
+		c.handover.stoppedHeads, c.handover.answerHeights = map[protocol.PublicKey]*stoppedHead{}, map[protocol.PublicKey]uint64{}
 	}
 }
 
@@ -118,7 +120,25 @@ func (c *Core) canTakeOver(proposed *protocol.LogConfiguration) bool {
 	groupIndex, _, _ := proposed.FindAggregator(c.self)
 	hasSavedLog := saved.Size == 0 || c.compareView(saved) == protocol.ViewMatched
 	hasValues := groupIndex > 0 || (!c.log.OmitsValues && c.log.ValuesSize >= saved.Size)
-	lacksQuorum := func(group protocol.AggregatorGroup) bool { return !c.hasQuorum(group, nil) }
 	return hasSavedLog && hasValues && !c.log.IsDiskFull &&
-		!lacksQuorum(proposed.AggregatorGroups[groupIndex]) && !slices.ContainsFunc(c.tip.LatestConfiguration().AggregatorGroups, lacksQuorum)
+		!c.lacksLiveQuorum(proposed.AggregatorGroups[groupIndex]) && !slices.ContainsFunc(c.tip.LatestConfiguration().AggregatorGroups, c.lacksLiveQuorum)
+}
+
+// lacksLiveQuorum counts only answers of the last k blocks. A start report never expires, and its sender may have failed while this node copied the log.
+func (c *Core) lacksLiveQuorum(group protocol.AggregatorGroup) bool {
+	liveCount := 0
+	for _, member := range group {
+		if height, found := c.handover.answerHeights[member.PublicKey]; member.PublicKey == c.self || (found && c.tipHeight <= height+c.parameters.ConfirmationDepth) {
+			liveCount++
+		}
+	}
+	return liveCount < group.Quorum() || !c.hasQuorum(group, nil)
+}
+
+// recordHandoverAnswer takes every summary of peer, complete or not.
+func (c *Core) recordHandoverAnswer(peer protocol.PublicKey, answer peerAnswer, head protocol.TreeHead) {
+	if c.final != nil {
+		c.handover.answerHeights[peer] = c.tipHeight
+		c.recordStoppedHead(peer, answer, head)
+	}
 }

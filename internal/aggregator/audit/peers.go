@@ -134,7 +134,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
-	c.recordStoppedHead(peer, answer, summary.LastHead)
+	c.recordHandoverAnswer(peer, answer, summary.LastHead)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
 	if summary.Cosignature != nil {
 		c.confirmations.receiveCosignature(*summary.Cosignature, c.nowMillis)

@@ -1,14 +1,12 @@
 package audit_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -310,11 +308,9 @@ func TestListThatLosesItsQuorumBeforeTheLastStartStaysAProposal(t *testing.T) {
 			}
 			c.members[6].isReplayStopped = false
 			c.finishEpoch(3)
-			var err error
 			if c.getState(c.getHeight()).GetProposal() == nil {
-				err = errors.New("the list is irrevocable; expected a proposal")
+				t.Fatal("the list is irrevocable; expected a proposal")
 			}
-			testutil.ExpectFailure(t, err)
 			for _, index := range failed {
 				c.startMember(c.members[index])
 			}
