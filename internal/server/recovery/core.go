@@ -264,7 +264,7 @@ func (c *Core) catchUp(size uint64) bool {
 	}
 	// A member that is ahead of the quorum would be left on an abandoned branch.
 	heads, isComplete := c.listLedgerHeads(), c.tip != nil
-	for _, node := range c.listAggregators(slices.Concat(c.listGroups()...)) {
+	for _, node := range c.listAggregators(slices.Concat(slices.Concat(c.listGroups())...)) {
 		if isComplete = isComplete && (node.hasFailed || (node.response != nil && (c.isContained(node) || c.isConflicting(node)))); node.response != nil {
 			heads = append(heads, node.response.View.TreeHead)
 		}

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,6 +77,14 @@ func TestLeaderContinuesTheLogOfAQuorum(t *testing.T) {
 		"ledger outage":           {own: "a", members: "a a a ab", expected: "ab", change: setRecoveredCount(2)},
 		"outage without a member": {own: "a", members: "a a a", expected: "a", refusal: RefusalUnchecked, change: setRecoveredCount(2)},
 		"one recovered member":    {own: "a", members: "a a a a", expected: "a", refusal: RefusalUnchecked, change: setRecoveredCount(1)},
+		"new group is ahead":      {own: "a", members: "a a a a abc abc abc a", expected: "abc"},
+		"old group is ahead":      {own: "a", members: "axyz ab ab ab a a a a", expected: "ab"},
+		"new group is silent":     {own: "a", members: "a a a a a a", expected: "a", refusal: RefusalUnchecked},
+		"new group from a listing": {own: "a", members: "abc abc abc abc abcd abcd abcd", expected: "abcd", change: func(member int, response *api.LogComparison) {
+			if member >= 4 && response.Prefix.Size < 3 {
+				response.FirstIndex, response.Page = 3, nil
+			}
+		}},
 		"forged proposal": {own: "a", members: "abx ab ab ab", expected: "ab", change: func(member int, response *api.LogComparison) {
 			if member == 0 && response.Page != nil {
 				response.Page.Proposal.Signature[0]++
@@ -94,12 +103,18 @@ func TestLeaderContinuesTheLogOfAQuorum(t *testing.T) {
 			for ticks := range strings.FieldsSeq(test.members) {
 				members = append(members, openLog(t, ticks))
 			}
-			c := newLeader(store)
+			c, endpoints := newLeader(store), slices.Clone(configuration.AggregatorGroups[0])
+			if groupSize := len(endpoints); len(members) > groupSize { // The further members take over in a handover.
+				for index := range groupSize {
+					endpoints = append(endpoints, protocol.Endpoint{PublicKey: protocol.PublicKey{byte(10 + index)}})
+				}
+				c.tip.Configurations = append(c.tip.Configurations, protocol.LogConfiguration{FirstEpoch: 1, AggregatorGroups: []protocol.AggregatorGroup{endpoints[groupSize:]}})
+			}
 			for now := time.Duration(0); now < 5*GracePeriod; now += QueryTimeout {
 				c.Tick(now)
 				effects := c.TakeEffects()
 				for _, query := range effects.Queries {
-					if _, member, _ := configuration.FindAggregator(query.To.PublicKey); member < len(members) {
+					if member := slices.Index(endpoints, query.To); member < len(members) {
 						response := compareLog(t, members[member], query.Request)
 						if test.change != nil {
 							test.change(member, response)

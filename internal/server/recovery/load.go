@@ -122,7 +122,7 @@ func (c *Core) selectEntries(page *Load, sources []*aggregator) (load Load, byte
 			}
 			return offset == len(node.page.Entries) || !bytes.Equal(node.page.Entries[offset], encoded)
 		})
-		if byteCount >= maxLoadBytes || !c.hasQuorum(func(node *aggregator) bool { return slices.Contains(holders, node) || slices.Contains(shorter, node) }) {
+		if byteCount >= maxLoadBytes || !c.hasQuorumAt(index, func(node *aggregator) bool { return slices.Contains(holders, node) || slices.Contains(shorter, node) }) {
 			break
 		}
 		value, isFound := c.findValue(encoded, offset, holders)
@@ -146,11 +146,14 @@ func (c *Core) findValue(encoded []byte, offset int, holders []*aggregator) (val
 			return record.Value, true
 		}
 	}
-	group, holderCounts := c.listGroups()[0], map[string]int{}
 	for _, node := range holders {
 		certificate := node.page.Values[offset]
-		holderCounts[string(certificate)]++
-		if _, err := api.DecodeCertificate(certificate); err == nil && holderCounts[string(certificate)] > len(group)-group.Quorum() {
+		hasCertificate := func(other *aggregator) bool {
+			return slices.Contains(holders, other) && bytes.Equal(other.page.Values[offset], certificate)
+		}
+		if _, err := api.DecodeCertificate(certificate); err == nil && c.hasGroup(func(group protocol.AggregatorGroup) bool {
+			return len(c.listMembers(group, hasCertificate)) > len(group)-group.Quorum()
+		}) {
 			return certificate, true
 		}
 	}

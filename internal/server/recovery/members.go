@@ -21,11 +21,26 @@ type aggregator struct {
 	hasFailed     bool
 }
 
-func (c *Core) listGroups() []protocol.AggregatorGroup {
+// listConfigurations returns several during a handover, when any of them may have confirmed the last entries.
+func (c *Core) listConfigurations() []protocol.LogConfiguration {
 	if c.tip != nil {
-		return c.tip.ConfigurationAt(c.tip.OpenEpoch).AggregatorGroups
+		return c.tip.Configurations
 	}
-	return c.config.Configuration.AggregatorGroups
+	return []protocol.LogConfiguration{*c.config.Configuration}
+}
+
+// listGroups returns group 0 of each configuration, and the other groups.
+func (c *Core) listGroups() (cosigning, others []protocol.AggregatorGroup) {
+	for _, configuration := range c.listConfigurations() {
+		cosigning, others = append(cosigning, configuration.AggregatorGroups[0]), append(others, configuration.AggregatorGroups[1:]...)
+	}
+	return cosigning, others
+}
+
+// hasGroup reports whether group 0 of some configuration satisfies matches.
+func (c *Core) hasGroup(matches func(protocol.AggregatorGroup) bool) bool {
+	cosigning, _ := c.listGroups()
+	return slices.ContainsFunc(cosigning, matches)
 }
 
 func (c *Core) listAggregators(endpoints []protocol.Endpoint) (nodes []*aggregator) {
@@ -39,12 +54,13 @@ func (c *Core) listAggregators(endpoints []protocol.Endpoint) (nodes []*aggregat
 }
 
 func (c *Core) queryAggregators(size uint64) {
-	for groupIndex, group := range c.listGroups() {
+	cosigning, others := c.listGroups()
+	for groupIndex, group := range slices.Concat(cosigning, others) {
 		for index, node := range c.listAggregators(group) {
 			if c.now < node.nextQueryTime || c.isLoadPending(size) {
 				continue
 			}
-			request := api.CompareRequest{Size: size, WithPage: groupIndex == 0 && c.canLoad()}
+			request := api.CompareRequest{Size: size, WithPage: groupIndex < len(cosigning) && c.canLoad()}
 			if node.nextQueryTime = c.now + QueryTimeout; c.status.IsCurrent || request.WithPage {
 				node.nextQueryTime = c.now + monitorInterval
 			}
@@ -87,15 +103,21 @@ func (c *Core) isConflicting(node *aggregator) bool {
 
 func (c *Core) isRecent(node *aggregator) bool { return c.now < node.responseTime+responseLifetime }
 
-// listResponders returns the members of group 0 that have responded and satisfy matches.
-func (c *Core) listResponders(matches func(*aggregator) bool) []*aggregator {
-	return slices.DeleteFunc(c.listAggregators(c.listGroups()[0]), func(node *aggregator) bool { return node.response == nil || !matches(node) })
+// listMembers returns the members of group that have responded and satisfy matches.
+func (c *Core) listMembers(group protocol.AggregatorGroup, matches func(*aggregator) bool) []*aggregator {
+	return slices.DeleteFunc(c.listAggregators(group), func(node *aggregator) bool { return node.response == nil || !matches(node) })
 }
 
-// hasQuorum reports whether 2f+1 recovered members satisfy matches, so that one of them is honest and holds every confirmed entry.
+// listResponders concatenates listMembers of each group 0, so it can repeat a member.
+func (c *Core) listResponders(matches func(*aggregator) bool) []*aggregator {
+	cosigning, _ := c.listGroups()
+	return c.listMembers(slices.Concat(cosigning...), matches)
+}
+
+// hasQuorumIn reports whether 2f+1 recovered members satisfy matches, so that one of them is honest and holds every entry that group has confirmed.
 // An aggregator cannot recover in a ledger outage, so f+1 recovered ones suffice if every member does.
-func (c *Core) hasQuorum(matches func(*aggregator) bool) bool {
-	group, members, recoveredCount := c.listGroups()[0], c.listResponders(matches), 0
+func (c *Core) hasQuorumIn(group protocol.AggregatorGroup, matches func(*aggregator) bool) bool {
+	members, recoveredCount := c.listMembers(group, matches), 0
 	for _, node := range members {
 		if node.response.IsRecovered {
 			recoveredCount++
@@ -104,10 +126,32 @@ func (c *Core) hasQuorum(matches func(*aggregator) bool) bool {
 	return recoveredCount >= group.Quorum() || (recoveredCount > len(group)-group.Quorum() && len(members) == len(group))
 }
 
-// preventsQuorum reports whether over f members have recently satisfied matches.
+// hasQuorum reports whether hasQuorumIn is true for each group 0.
+func (c *Core) hasQuorum(matches func(*aggregator) bool) bool {
+	return !c.hasGroup(func(group protocol.AggregatorGroup) bool { return !c.hasQuorumIn(group, matches) })
+}
+
+// preventsQuorumIn reports whether over f members of group have recently satisfied matches.
+func (c *Core) preventsQuorumIn(group protocol.AggregatorGroup, matches func(*aggregator) bool) bool {
+	return len(c.listMembers(group, func(node *aggregator) bool { return c.isRecent(node) && matches(node) })) > len(group)-group.Quorum()
+}
+
+// preventsQuorum reports whether preventsQuorumIn is true for some group 0.
 func (c *Core) preventsQuorum(matches func(*aggregator) bool) bool {
-	group := c.listGroups()[0]
-	return len(c.listResponders(func(node *aggregator) bool { return c.isRecent(node) && matches(node) })) > len(group)-group.Quorum()
+	return c.hasGroup(func(group protocol.AggregatorGroup) bool { return c.preventsQuorumIn(group, matches) })
+}
+
+// hasQuorumAt is hasQuorum for the groups that have not pruned index, if there are any. New members may start from a listing.
+func (c *Core) hasQuorumAt(index uint64, matches func(*aggregator) bool) (hasQuorum bool) {
+	cosigning, _ := c.listGroups()
+	for _, group := range cosigning {
+		if c.hasQuorumIn(group, matches) {
+			hasQuorum = true
+		} else if !c.preventsQuorumIn(group, func(node *aggregator) bool { return node.response.FirstIndex > index }) {
+			return false
+		}
+	}
+	return hasQuorum
 }
 
 // canStartEmpty reports whether the log is new, or the members can provide all of it.
