@@ -31,4 +31,4 @@
 
 **Cost.** None. The known issues above are described, not fixed.
 
-**Test.** None: no test compares prose. `TestReadThatMissesAnUnconfirmedWriteLeavesEvidence` and `TestVerdictIsFinalWithinTwoEpochs` are the expected failures for missing evidence and late verdicts.
+**Test.** None: no test compares prose. `TestVerdictIsFinalWithinTwoEpochs` is the expected failure for late verdicts.

@@ -19,4 +19,4 @@ for receipts that contradict nothing yet, whenever the publisher is online. The 
 **Cost.** Up to 16,384 receipts per client while the aggregators are unreachable, and no unconfirmed result beyond that.
 
 **Tests.** `TestReceiptsOutlastAViewQueryThatReachesNobody`, `TestRefusedReceiptsAreOfferedInTheNextSession`, `TestEachWriteOfABatchKeepsANarrowReceipt`, `TestCallsNeedAConfirmationAtTheReceiptLimit`,
-and "receipts are kept until f + 1 aggregators have them or match their view" in TypeScript. `TestReadThatMissesAnUnconfirmedWriteLeavesEvidence` is expected to fail.
+and "receipts are kept until f + 1 aggregators have them or match their view" in TypeScript. [signing-last.md](signing-last.md) explains why a read that misses only an unconfirmed write leaves no evidence.

@@ -14,4 +14,4 @@ The first gives the replica the same answers as the expected failure does, so no
 
 **Recovery.** With real processes, service resumed within a second once one lost aggregator had started on an empty disk, and also after `migrate --without-aggregators`. Both kept the saved and the confirmed write.
 
-**Test.** `TestRestartedVotersServeAfterTwoOfFourAggregatorsAreLost` is the expected failure.
+**Test.** It is an inherent limit. The case "two responses" of `TestLeaderContinuesTheLogOfAQuorum` asserts the refusal.

@@ -13,4 +13,4 @@ Clients gained nothing: 452 of 1,320 operations were confirmed, against 463, in 
 
 **Cost.** None.
 
-**Tests.** `TestRefusalBehindASignedViewNamesMigration`, `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`. `TestServiceResumesAfterASignedViewBeyondTheLog` is the expected failure, which no safe change can make pass.
+**Tests.** `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts`, and the case "view beyond every log" of `TestLeaderContinuesTheLogOfAQuorum`.

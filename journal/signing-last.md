@@ -29,3 +29,12 @@ voters restored from a backup contradicted a checkpoint that only a client held,
 - For the same reason a listing of records had writes whose entries no caller could get. A member now lists the state at its checkpoint.
 - The simulator expected every replica's checkpoint to reach the end of the log. Three of its 200 default seeds failed, all with a retirement, after which nobody cosigns.
 - Signing last does not give evidence for a read that misses only an unconfirmed write. A dishonest provider still signs two private branches whose receipts do not contradict each other, and that cheat ends `unverified`.
+
+## Why that cheat leaves no evidence
+
+Take a deletion at index 11 under checkpoint A, and a read of the old value at index 1 under checkpoint B. In one execution an honest provider with `signs_unconfirmed` serves the read, then the deletion, and loses its disks.
+In another, a dishonest one serves the deletion, then the read on a second branch, and hides both. Only the real-time order and the hashes within A differ, and the provider never reveals those.
+Evidence would need the clients' word or clocks for the order, and dishonest clients could then convict the honest provider.
+
+Nor is the unconfirmed signature itself evidence, even against a provider that promises to sign last: a client can remove a confirmation from a response. A client that accepts only responses with a confirmation has the policy `require`, the default, under which neither call succeeds.
+So this is a limit of `wait` and `background`. This is an argument, and no model has checked it.

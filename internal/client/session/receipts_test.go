@@ -1,14 +1,12 @@
 package session_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -98,17 +96,16 @@ func TestCallsNeedAConfirmationAtTheReceiptLimit(t *testing.T) {
 	expectEqual(t, "outcome afterwards", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
 }
 
-// The provider gives an unconfirmed deletion a higher index, on one hidden branch, than a later read on another.
-func TestReadThatMissesAnUnconfirmedWriteLeavesEvidence(t *testing.T) {
+// A provider can give a deletion a higher index, on one hidden branch, than a later read on another.
+// An honest one assigns such indexes if the read came first, so they must not convict (journal/signing-last.md).
+func TestReadBelowAnUnconfirmedWriteIsNoEvidence(t *testing.T) {
 	publisher, reader := newHarness(t, manualConfig), newHarness(t, manualConfig)
 	publisher.appendTicks(10)
 	publisher.deleteUnconfirmed("key")
 	reader.readKey(session.PolicyWait, "key")
-	var err error
-	if !reader.takeOfferedReceipts()[0].Contradicts(&publisher.takeOfferedReceipts()[0]) {
-		err = errors.New("the receipts of the deletion and of the stale read do not contradict each other")
+	if reader.takeOfferedReceipts()[0].Contradicts(&publisher.takeOfferedReceipts()[0]) {
+		t.Error("the receipt of a read contradicts that of a deletion with a higher index")
 	}
-	testutil.ExpectFailure(t, err)
 }
 
 func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
