@@ -26,7 +26,9 @@ func TestOutboxMatchesItsModelWithWriteNonces(t *testing.T) { checkModelSeeds(t,
 func TestLostWritesAreRestoredOnce(t *testing.T) {
 	for keptCount := range 4 {
 		h := newHarness(t)
-		h.runCall(h.newPut("key", "a"), h.newPut("key", "b"), h.newPut("key", "deleted"))
+		h.put("key", "a")
+		h.put("key", "b")
+		h.put("key", "deleted")
 		for range 2 {
 			h.migrateKey(keptCount)
 			h.restart()
@@ -42,7 +44,8 @@ func TestLostWriteDoesNotReplaceAWriteOfASuccessor(t *testing.T) {
 	for laterMigrationCount := range 2 {
 		h := newHarness(t)
 		h.writeAsOtherClient("key", "lost")
-		h.runCall(h.newPut("key", "a"), h.newPut("key", "b"))
+		h.put("key", "a")
+		h.put("key", "b")
 		h.migrateKey(0)
 		h.writeAsOtherClient("key", "deleted")
 		for range laterMigrationCount {
@@ -73,7 +76,8 @@ func TestReplayedLaterWriteGivesALostWriteNoReceipt(t *testing.T) {
 	for _, hasNonce := range []bool{true, false} {
 		t.Run(fmt.Sprint("hasNonce=", hasNonce), func(t *testing.T) {
 			h := newHarness(t)
-			h.runCall(h.newPut("key", "a"), h.newPut("key", "b"))
+			h.put("key", "a")
+			h.put("key", "b")
 			h.log["key"] = nil
 			h.replaceLog(outbox.LogReplaced{Log: newLog(1, hasNonce)})
 			h.writeAsOtherClient("key", "deleted")
@@ -117,4 +121,18 @@ func TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt(t *testing.T
 	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeConflict, "b": protocol.CodeConflict, "c": protocol.CodeConflict}
 	h.resendFor(time.Minute)
 	h.expectEqual("states", h.listStates(), "[receipted receipted]")
+}
+
+func TestRevokedSignerStopsNoWriteOfAnother(t *testing.T) {
+	h := newHarness(t)
+	h.isBlocked = true
+	h.put("demo/key", "deleted")
+	h.writeAsOtherClient("_publishers/demo", "publisher")
+	h.config.Signer, h.config.SignerHash, h.config.IsOwner = protocol.PublicKey{2}, h.log["_publishers/demo"][0].ValueHash, false
+	h.restart()
+	h.put("demo/key", "later")
+	h.writeAsOtherClient("_publishers/demo", "deleted")
+	h.migrateKey(0)
+	h.resendFor(time.Second)
+	h.expectEqual("states", h.listStates(), "[pending pending]")
 }

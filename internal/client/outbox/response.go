@@ -211,7 +211,7 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 		o.rebindWrite(queue, refused, found.record)
 	case o.isForEarlierLog(refused) && refused.canRetry(): // The migration has lost the known version, and the caller cannot wait for its return.
 		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)
-	case !refused.isSigned() && slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) }):
+	case !refused.isSigned() && (o.config.IsOwner || found.isRegistered) && slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) }):
 		o.stopWrite(refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
 	case !signed.Tombstone && protocol.HasCode(refusal, protocol.CodeNoSpace) && o.releaseDeletion(queue, keyVersion):

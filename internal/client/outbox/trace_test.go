@@ -180,6 +180,7 @@ var tracedTests = []func(*testing.T){
 	TestSuccessorLogGetsTheWritesAgainAndAGapBlocksNothing,
 	TestFinishedWritesNeverFillTheOutbox,
 	TestLostWritesAreRestoredOnce,
+	TestRevokedSignerStopsNoWriteOfAnother,
 	TestLostWriteDoesNotReplaceAWriteOfASuccessor,
 	TestLostDeletionFollowsAWriteThatAnotherClientRestored,
 	TestReplayedLaterWriteGivesALostWriteNoReceipt,
