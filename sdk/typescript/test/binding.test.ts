@@ -30,12 +30,12 @@ test("a later log verifies the record of a bound write, and refuses it as an ent
   const log = new Log({ ...decodeSample(LogDescriptor, "bound log descriptor"), owner: signer.publicKey });
   const fields = { version: 1, tombstone: false, operationId: "01".repeat(16), signer: signer.publicKey };
   const createWrite = (key: string, valueHash: string, registrationVersion: number) =>
-    signWrite(signer, log, log.bindWrite({ ...fields, key, valueHash, registrationVersion }));
+    signWrite(signer, log, { ...fields, key, valueHash, registrationVersion, binding: log.getBinding() });
   const registration = await createWrite("_publishers/demo", hashHex(signer.publicKey), 0);
   const write = await createWrite("demo/key", ZERO_HASH, 1);
   const successor = new Log({ ...log.descriptor, writeNonce: 301 });
   const endorsement = decode(OptionalEndorsement, encode(OptionalEndorsement, registration));
   await successor.verifyRecord(write, endorsement);
   assert.deepEqual([log.acceptsBinding(write), successor.acceptsBinding(write)], [true, false]);
-  await assert.rejects(successor.verifyRecord(successor.bindWrite(write), endorsement));
+  await assert.rejects(successor.verifyRecord({ ...write, binding: successor.getBinding() }, endorsement));
 });

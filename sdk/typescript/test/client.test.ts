@@ -54,9 +54,9 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     assert.equal((await client.waitForWrite(write, "saved")).state, "saved");
     await client.close();
     assert.deepEqual((await store.listKeys("")).filter((key) => !key.startsWith("versions/") && key !== "schedule").sort(), [
+      `archive/${write.operationId}`,
       "network",
       "outbox-revision",
-      "outcomes",
       "state",
     ]);
   });

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { NetworkFacts } from "../src/client/network.js";
-import { getOutcome, getPendingPrefix, NO_PREDECESSOR, OutboxEntry, OutboxWrite, Outcomes } from "../src/client/outbox-entry.js";
+import { getPendingPrefix, NO_PREDECESSOR, OutboxEntry, Outcomes } from "../src/client/outbox-entry.js";
 import { ScheduledAttestation } from "../src/client/schedule.js";
 import { createSession, deriveAttestationKey, keepReceipt, State, StoredReceipt } from "../src/client/session.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
@@ -33,11 +33,13 @@ const write = {
   signature: getHex(64),
 };
 
-const outboxWrite: OutboxWrite = {
+const outboxWrite: OutboxEntry = {
   write,
   valueByteCount: getNumber(),
   state: "saved",
   predecessorId: undefined,
+  order: undefined,
+  facts: undefined,
   receipt: { log: getHex(), head: createHead(), index: getNumber(), leafHash: getHex() },
 };
 
@@ -98,14 +100,34 @@ function encodeVersioned<T>(codec: Codec<T>, value: T): string {
 }
 
 test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", () => {
+  const order = { sequence: 101, knownVersion: 102, isUnconditional: true, isConfirmed: false, previousReceipt: outboxWrite.receipt };
+  const flagNames = [
+    "isQueued",
+    "isReplacement",
+    "isDetached",
+    "mayBeRetried",
+    "isStopped",
+    "hasMissingHolder",
+    "isCanceled",
+    "isRepeated",
+  ];
+  const encodeFlag = (setName: string) => {
+    const facts = {
+      ...Object.fromEntries(flagNames.map((name) => [name, name === setName])),
+      copyVersions: [105, 106] as const,
+    } as OutboxEntry["facts"];
+    return encodeVersioned(OutboxEntry, { ...outboxWrite, predecessorId: NO_PREDECESSOR, order, facts }).slice(-24);
+  };
   const formats = {
     state: encodeVersioned(State, state),
-    write: encodeVersioned(OutboxWrite, outboxWrite),
+    write: encodeVersioned(OutboxEntry, outboxWrite),
     receipt: encodeVersioned(StoredReceipt, receipt),
     receiptKey: keepReceipt(createSession(state.session.log, 1), new Map(), receipt).storeKey,
-    queuedWrite: encodeVersioned(OutboxWrite, { ...outboxWrite, state: "queued", receipt: undefined, predecessorId: getHex(16) }),
+    queuedWrite: encodeVersioned(OutboxEntry, { ...outboxWrite, state: "queued", receipt: undefined, predecessorId: getHex(16) }),
     pendingPrefix: getPendingPrefix("key"),
-    outcomes: encodeVersioned(Outcomes, [getOutcome(outboxWrite)]),
+    outcomes: encodeVersioned(Outcomes, [
+      { operationId: write.operationId, version: write.version, state: outboxWrite.state, receipt: outboxWrite.receipt },
+    ]),
     network: encodeVersioned(NetworkFacts, {
       checkedLog: getHex(),
       retiredLog: getHex(),
@@ -119,13 +141,10 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     entry: encodeVersioned(OutboxEntry, {
       ...outboxWrite,
       predecessorId: NO_PREDECESSOR,
-      sequence: 101,
-      knownVersion: 102,
-      isUnconditional: true,
-      isConfirmed: false,
-      previousReceipt: outboxWrite.receipt,
+      order,
     }),
     schedule: bytesToHex(encode(ScheduledAttestation, { epoch: 103, unixMs: 104 })),
+    entryFacts: flagNames.map(encodeFlag).join(),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

@@ -1,8 +1,8 @@
 // The provider's side of the outbox's model. It stands in for the verified exchanges, so its responses need no proofs.
 import type { Exchange } from "../src/client/exchange.js";
-import type { OutboxEntry } from "../src/client/outbox-entry.js";
+import type { WriteRecord } from "../src/client/outbox/record.js";
 import type { Call } from "../src/client/policy.js";
-import { UnconfirmedError } from "../src/client/results.js";
+import { UnconfirmedError, type WriteReceipt } from "../src/client/results.js";
 import type { Scope } from "../src/concurrency/scope.js";
 import { TallyrodError } from "../src/errors.js";
 import { type Hex, ZERO_HASH } from "../src/protocol/bytes.js";
@@ -11,7 +11,7 @@ import { decode, encode } from "../src/protocol/codec.js";
 import { hashHex } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
 import { ReadRequest, type Receipt, WriteRequest } from "../src/protocol/receipt.js";
-import { UnsignedWrite, type Write } from "../src/protocol/write.js";
+import { hashEntry, UnsignedWrite, type Write } from "../src/protocol/write.js";
 import { StatusError } from "../src/routing/status-error.js";
 
 export const REGISTRATION_KEY = "_publishers/demo";
@@ -60,6 +60,10 @@ export class ModelProvider {
   isFrozen = false;
   /** The writes that an earlier log has saved. */
   readonly savedIds = new Set<Hex>();
+  /** Makes each successor state that it starts with all confirmed writes. */
+  keepsConfirmedWrites = false;
+  readonly nodes = { roundTrip: { estimateMs: 40 } };
+  #tickCount = 0;
   #state: number;
 
   constructor(
@@ -76,6 +80,7 @@ export class ModelProvider {
     return Object.assign(Object.create(Log.prototype) as Log, {
       id: formatHex(this.generation, 32),
       descriptor,
+      keepsConfirmedWrites: () => this.keepsConfirmedWrites,
       buildWriteStatement: (write: UnsignedWrite) => encode(UnsignedWrite, write),
     });
   }
@@ -106,7 +111,10 @@ export class ModelProvider {
   }
 
   writeAsOtherClient(key: string, valueHash = ZERO_HASH): void {
-    this.records.set(key, [...this.listRecords(key), this.log.bindWrite(createForeignWrite(key, this.getVersion(key) + 1, valueHash))]);
+    this.records.set(key, [
+      ...this.listRecords(key),
+      { ...createForeignWrite(key, this.getVersion(key) + 1, valueHash), binding: this.log.getBinding() },
+    ]);
   }
 
   rotateKey(): void {
@@ -125,6 +133,16 @@ export class ModelProvider {
     this.records.set(write.key, [...this.listRecords(write.key), write]);
   }
 
+  /** Is `Network.getProgress`. */
+  getProgress() {
+    return { saved: { size: 0 } };
+  }
+
+  /** Is `Network.listConfigurations`. */
+  listConfigurations(): [] {
+    return [];
+  }
+
   /** Is `Exchanger.loadSession`. */
   loadSession(): Promise<{ log: Hex }> {
     return Promise.resolve({ log: this.log.id });
@@ -138,11 +156,11 @@ export class ModelProvider {
     const { log } = this;
     const isForged = exchange.kind === "write" && this.drawFault("forgery", 4);
     const isConfirmed = !this.lacksQuorum && !isForged && !this.drawFault("forgery", 5);
-    const result =
+    const results =
       exchange.kind === "write"
-        ? this.#answerWrite(exchange.request, isForged)
-        : this.#answerRead(getElement(decode(ReadRequest, exchange.request).queries, 0).key);
-    const response = { checkpoint: HEAD, tick: createEntry(), results: [result] } as unknown as Receipt;
+        ? [this.#answerWrite(exchange.request, isForged)]
+        : decode(ReadRequest, exchange.request).queries.map(({ key }) => this.#answerRead(key));
+    const response = { checkpoint: HEAD, tick: { ...createEntry(), timestampMs: this.#tickCount++ }, results } as unknown as Receipt;
     await this.#crossNetwork(scope);
     if (log.id !== this.log.id) throw new TallyrodError("unavailable", "the log was replaced");
     await exchange.onStored?.(response, log, isConfirmed && this.drawInteger(2) === 0);
@@ -157,12 +175,14 @@ export class ModelProvider {
     const [write, log] = [this.#findHolder(key, version), this.log.id];
     if (this.holderDelayMs > 0) await scope.sleep(this.holderDelayMs);
     await this.#crossNetwork(scope);
-    return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: ZERO_HASH } };
+    return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: hashEntry(createEntry(write)) } };
   }
 
   /** Is `History.findSavedInPreviousLog`. */
-  findSavedInPreviousLog(_: Scope, entries: OutboxEntry[]): Promise<Hex[]> {
-    return Promise.resolve(entries.map(({ write }) => write.operationId).filter((operationId) => this.savedIds.has(operationId)));
+  findSavedInPreviousLog(_: Scope, records: WriteRecord[]): Promise<WriteReceipt[]> {
+    return Promise.resolve(
+      records.filter(({ write }) => this.savedIds.has(write.operationId)).flatMap(({ previousReceipt }) => previousReceipt ?? []),
+    );
   }
 
   /** Is `History.hasEntry`. The model forges no receipt of the client's own write. */

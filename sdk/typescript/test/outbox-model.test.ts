@@ -1,21 +1,23 @@
-// Runs the real outbox, queue, sender and publisher of several tabs under seeded faults, and compares every report with the log.
+// Runs the real outbox, sender and publisher of several tabs under seeded faults, and compares every report with the log.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Context } from "../src/client/context.js";
 import type { Exchanger } from "../src/client/exchange.js";
 import type { History } from "../src/client/history.js";
 import { CONFIRMATION_POLICIES } from "../src/client/options.js";
-import { decodeEntry, getStatus, isPending, NO_SIGNATURE } from "../src/client/outbox-entry.js";
-import { Outbox } from "../src/client/outbox.js";
+import { convertEntry, OutboxEntry } from "../src/client/outbox-entry.js";
+import { OutboxStore } from "../src/client/outbox-store.js";
+import { recordProgress } from "../src/client/outbox/progress.js";
+import { getStatus, isUnresolved, type WriteRecord } from "../src/client/outbox/record.js";
 import type { Call } from "../src/client/policy.js";
-import { type Mutation, Publisher } from "../src/client/publisher.js";
+import { type KeyChange, Publisher } from "../src/client/publisher.js";
+import { resendWrites } from "../src/client/resend.js";
 import { Sender } from "../src/client/send.js";
-import { isUnresolved } from "../src/client/write-order.js";
-import { WriteQueue } from "../src/client/write-queue.js";
 import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
 import { type Hex, hexToBytes } from "../src/protocol/bytes.js";
 import { getElement, isFulfilled } from "../src/protocol/check.js";
+import { decode } from "../src/protocol/codec.js";
 import { hashBytes } from "../src/protocol/hash.js";
 import type { Write } from "../src/protocol/write.js";
 import { copyStore } from "./copy-store.js";
@@ -28,7 +30,7 @@ const KEYS = ["demo/a", "demo/a", "demo/b"];
 const STORE_ERROR = new Error("disk is full");
 
 /** One call of put or delete. */
-interface Operation extends Mutation {
+interface Operation extends KeyChange {
   valueHash: Hex | undefined;
   /** The calls that must take effect before it: the earlier ones of its tab, and those that had ended. */
   predecessors: Operation[];
@@ -43,6 +45,19 @@ interface Operation extends Mutation {
 
 type Tab = ReturnType<Model["openTab"]>;
 
+function isPending({ state }: WriteRecord): boolean {
+  return state === "pending";
+}
+
+/** Runs the background work of a tab until no write of `key` is pending. */
+function resendPending({ context, outbox, sender }: Tab, { scope: parent }: Pick<Call, "scope">, key: string): Promise<void> {
+  return parent.run(async (scope) => {
+    await scope.wait(outbox.commitEvent((core) => (core.isBackgroundWoken = true)));
+    runDetached(resendWrites({ ...context, scope }, outbox, sender, () => undefined));
+    await outbox.changes.waitUntil(scope, () => !outbox.listRecords().some((record) => isPending(record) && record.write.key === key));
+  });
+}
+
 class Model {
   readonly provider: ModelProvider;
   readonly violations: string[] = [];
@@ -55,6 +70,9 @@ class Model {
   readonly #statuses = new Map<Hex, WriteStatus>();
   readonly #operationsById = new Map<Hex, Operation>();
   readonly #canceledIds = new Set<Hex>();
+  /** The copies of a current value that cancellations have written. */
+  readonly #replacementIds = new Set<Hex>();
+  readonly #confirmedIds = new Set<Hex>();
   readonly #failedIds = new Set<Hex>();
   readonly #registrationVersions = new Map<Hex, number>();
   /** The lowest version that each write may hold if the store that a new tab read was a backup. */
@@ -77,39 +95,49 @@ class Model {
     const registrationVersion = provider.getVersion(REGISTRATION_KEY);
     const sign = (message: Uint8Array) => sleep(provider.drawInteger(15)).then(() => hexToBytes(hashBytes(message).repeat(2)));
     const signer = provider.drawFault("missingSigner", 3) ? undefined : { publicKey, sign };
+    const sharedStore = this.#store;
     let unreadInitialKeys: Set<string> | undefined;
     const store: Omit<Store, "close"> = {
       get: async (key) => {
-        const stored = await this.#store.get(key);
-        if (unreadInitialKeys?.delete(key) && stored) this.#recordRestoredEntry(key, stored);
+        const stored = await sharedStore.get(key);
+        if (unreadInitialKeys?.delete(key) && stored) this.#recordRestoredEntry(stored);
         return stored;
       },
       listKeys: async (prefix) => {
-        const keys = await this.#store.listKeys(prefix);
+        const keys = await sharedStore.listKeys(prefix);
         if (prefix === "write/") unreadInitialKeys ??= new Set(keys);
         return keys;
       },
       update: async (key, computeChanges) => {
         await scope.sleep(provider.drawInteger(15));
         if (provider.drawFault("storeError", 8)) throw STORE_ERROR;
-        await this.#store.update(key, computeChanges);
-        for (const storeKey of await this.#store.listKeys("write/")) {
-          if (!this.#registrationVersions.has(storeKey.slice(-32)))
-            this.#registrationVersions.set(storeKey.slice(-32), registrationVersion);
+        await sharedStore.update(key, computeChanges);
+        for (const storeKey of await sharedStore.listKeys("write/")) {
+          if (this.#registrationVersions.has(storeKey.slice(-32))) continue;
+          this.#registrationVersions.set(storeKey.slice(-32), registrationVersion);
+          const stored = await sharedStore.get(storeKey);
+          if (stored && decode(OutboxEntry, stored).facts?.isReplacement) this.#replacementIds.add(storeKey.slice(-32));
         }
         if (provider.drawFault("storeError", 16)) throw STORE_ERROR;
       },
     };
+    const reportedStatuses = new Map<Hex, WriteStatus>();
     const onWriteState = (status: WriteStatus): void => {
+      this.#checkTransition(reportedStatuses.get(status.operationId), status);
+      reportedStatuses.set(status.operationId, status);
       if (recordsStatuses) this.#recordStatus(status);
     };
     const options = { signer, onWriteState };
-    const context = { options, network: provider, state: { store, load: () => Promise.resolve() }, scope } as unknown as Context;
+    const context = {
+      options,
+      network: provider,
+      state: { store, load: () => Promise.resolve(), update: () => Promise.resolve() },
+      scope,
+    } as unknown as Context;
     const exchanger = provider as unknown as Exchanger;
-    const outbox = new Outbox(context);
+    const outbox = new OutboxStore(context);
     const sender = new Sender(context, exchanger, outbox, provider as unknown as History);
-    const queue = new WriteQueue(context, outbox, sender);
-    return { scope, outbox, queue, publisher: new Publisher(context, exchanger, outbox, sender, queue) };
+    return { context, scope, outbox, sender, publisher: new Publisher(context, exchanger, outbox, sender) };
   }
 
   runRandomEvent(): void {
@@ -127,19 +155,20 @@ class Model {
     else if (provider.drawFault("rotation", 15)) provider.rotateKey();
     else if (provider.drawFault("pruning", 6)) provider.pruneEntries();
     else if (provider.drawFault("successor", 10)) this.#startSuccessor(provider.generation % 2 === 0);
-    else runDetached(this.#runCall(tab, (call) => tab.queue.resendPending(call, key)));
+    else runDetached(this.#runCall(tab, (call) => resendPending(tab, call, key)));
   }
 
   /** Ends the faults, and runs a tab with the signer until it has nothing to send. The server then replays all that it has received. */
   async drainWrites(): Promise<void> {
     this.provider.isHealthy = true;
     await sleep(1100);
-    for (const { outbox } of this.#tabs) await outbox.loadEntries();
-    const { scope, outbox, queue } = this.openTab();
+    for (const { outbox } of this.#tabs) await outbox.loadChanges();
+    const tab = this.openTab();
+    const { scope, outbox } = tab;
     for (const key of KEYS) {
-      await scope.run((limited) => queue.resendPending({ scope: limited, policy: "require", isWrite: true }, key), { timeoutMs: 100_000 });
+      await scope.run((limited) => resendPending(tab, { scope: limited }, key), { timeoutMs: 100_000 });
     }
-    for (const entry of outbox.listEntries()) {
+    for (const entry of outbox.listRecords()) {
       this.#recordStatus(getStatus(entry));
       this.#check(!isPending(entry), `${this.#describeWrite(entry.write)} has no outcome`);
     }
@@ -154,7 +183,8 @@ class Model {
     await sleep(this.provider.drawInteger(200));
     this.provider.faults.push("otherWriter");
     this.provider.writeAsOtherClient(key);
-    for (const entry of waiting.outbox.listUnreceipted(key).filter(isPending)) await this.#runCancellation(canceling, getStatus(entry));
+    for (const entry of waiting.outbox.listRecords().filter((record) => isPending(record) && record.write.key === key))
+      await this.#runCancellation(canceling, getStatus(entry));
     await mutation;
     await this.drainWrites();
   }
@@ -169,8 +199,8 @@ class Model {
   async checkCancellationsOnBackup(backup: MemoryStore): Promise<void> {
     this.#store = backup;
     const tab = this.openTab(false);
-    await tab.outbox.loadEntries();
-    for (const status of tab.outbox.listEntries().filter(isPending).map(getStatus).reverse()) {
+    await tab.outbox.loadChanges();
+    for (const status of tab.outbox.listRecords().filter(isPending).map(getStatus).reverse()) {
       if (!this.#isApplied(status)) continue;
       const isCanceled = await isFulfilled(this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, status)));
       this.#check(!isCanceled, `the cancellation fails ${this.#describeWrite(status)} on a backup, but it is applied`);
@@ -183,20 +213,20 @@ class Model {
     this.trace.push("restored backup");
     [this.#store, provider.isFrozen, provider.writeDelayMs] = [backup, true, 0];
     const tab = this.openTab(false);
-    await tab.outbox.loadEntries();
+    await tab.outbox.loadChanges();
     const applied = tab.outbox
-      .listEntries()
+      .listRecords()
       .filter(isUnresolved)
       .map(getStatus)
       .filter((status) => this.#isApplied(status));
-    const calls = [...new Set(KEYS)].map((key) => isFulfilled(this.#runCall(tab, (call) => tab.queue.resendPending(call, key))));
+    const calls = [...new Set(KEYS)].map((key) => isFulfilled(this.#runCall(tab, (call) => resendPending(tab, call, key))));
     for (const status of applied) {
       await sleep(provider.drawInteger(100));
       if (provider.drawInteger(2) === 0) calls.push(isFulfilled(this.#runCall(tab, (call) => tab.publisher.cancelWrite(call, status))));
     }
     await Promise.all(calls);
-    for (const { write, state } of tab.outbox.listEntries()) {
-      const isFailed = (state === "failed" || state === "canceled") && applied.some(({ operationId }) => operationId === write.operationId);
+    for (const { write, state } of tab.outbox.listRecords()) {
+      const isFailed = state === "failed" && applied.some(({ operationId }) => operationId === write.operationId);
       this.#check(!isFailed, `${this.#describeWrite(write)} is ${state} on a backup, but it is applied`);
     }
   }
@@ -225,6 +255,7 @@ class Model {
   /** Starts a successor without the client's writes, in which another client's pruned entries have their versions. */
   async checkLossyMigration(): Promise<void> {
     this.provider.savedIds.clear();
+    this.provider.keepsConfirmedWrites = false;
     this.#startSuccessor(false);
     for (const key of new Set(KEYS)) {
       const version = this.provider.getVersion(key);
@@ -265,6 +296,7 @@ class Model {
 
   /** A deletion is recognized only once its call has returned a status. */
   #findOperation({ operationId, valueHash }: Write | WriteStatus): Operation | undefined {
+    if (this.#replacementIds.has(operationId)) return undefined;
     return this.#operationsById.get(operationId) ?? this.#operations.find((operation) => operation.valueHash === valueHash);
   }
 
@@ -296,8 +328,8 @@ class Model {
 
   /** Does what the tracker does after a consistent epoch. */
   #coverWrites({ outbox }: Tab): void {
-    const operationIds = outbox.listEntries().map(({ write }) => write.operationId);
-    runDetached(outbox.updateEntries(operationIds, (stored) => (stored.receipt?.log === this.provider.log.id ? undefined : stored)));
+    // The model's receipts all have the index 1.
+    runDetached(outbox.commitEvent((core) => recordProgress(core, 2, 2, ({ log }) => (log === core.logId ? "saved" : "receipted"))));
   }
 
   async #runMutation(tab: Tab, key: string): Promise<void> {
@@ -353,9 +385,17 @@ class Model {
     return this.provider.listRecords(key).some((record) => record.operationId === operationId);
   }
 
-  #recordRestoredEntry(storeKey: string, stored: Uint8Array): void {
-    const { write, state, knownVersion } = decodeEntry(storeKey, stored);
-    const mayMoveDown = state === "queued" || write.signature === NO_SIGNATURE;
+  /** Only a successor that may lack a write makes it pending again. */
+  #checkTransition(previous: WriteStatus | undefined, status: WriteStatus): void {
+    const { provider } = this;
+    if (!previous || previous.state === "pending" || (previous.state === "withdrawn" && status.state !== "pending")) return;
+    const mayBeLost = previous.receipt?.log !== provider.log.id && !(previous.confirmed && provider.keepsConfirmedWrites);
+    const isAllowed = previous.state === "receipted" && (status.state === "saved" || mayBeLost);
+    this.#check(isAllowed, `${this.#describeWrite(status)} moves from ${previous.state} to ${status.state}`);
+  }
+
+  #recordRestoredEntry(stored: Uint8Array): void {
+    const { write, isQueued: mayMoveDown, knownVersion } = convertEntry(decode(OutboxEntry, stored), false);
     const previousBound = this.#lowestRestoredVersions.get(write.operationId) ?? Infinity;
     this.#lowestRestoredVersions.set(write.operationId, Math.min(previousBound, mayMoveDown ? knownVersion + 1 : write.version));
   }
@@ -369,6 +409,9 @@ class Model {
     this.#check(this.#registrationVersions.has(operationId), `${name} is reported before it is stored`);
     this.#check(!status.receipt || this.#isApplied(status), `${name} has a receipt, but is not in the log`);
     this.#check(state !== "superseded" || !provider.savedIds.has(operationId), `${name} is superseded, but an earlier log saved it`);
+    if (status.confirmed) this.#confirmedIds.add(operationId);
+    const isKept = provider.keepsConfirmedWrites && this.#confirmedIds.has(operationId);
+    this.#check(state !== "superseded" || !isKept, `${name} is superseded, but it was confirmed`);
     // A restored store may be a backup from before the write moved down.
     const firstPossibleVersion = Math.min(version, this.#lowestRestoredVersions.get(operationId) ?? Infinity);
     const prunedVersion = provider.prunedVersions.get(key) ?? 0;
@@ -393,6 +436,7 @@ async function checkSeeds(hasNonces: boolean, checkBeforeBackups?: (model: Model
   for (let seed = 0; seed < 1.2 * SEED_COUNT; seed++) {
     const model = new Model(seed);
     model.provider.hasNonces = hasNonces;
+    model.provider.keepsConfirmedWrites = hasNonces && seed % 4 < 2;
     if (hasNonces) model.provider.faults.push("successor");
     const backups: MemoryStore[] = [];
     for (let eventCount = 0; eventCount < 60; eventCount++) {
@@ -450,19 +494,22 @@ for (const origin of ["kept", "restored", "new"]) {
     runInVirtualTime(context, async () => {
       const model = new Model(0);
       const provider = Object.assign(model.provider, { isHealthy: true, hasNonces: true });
-      const { scope, publisher, queue, outbox } = model.openTab(false);
+      const tab = model.openTab(false);
+      const { scope, publisher, outbox } = tab;
       const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
       provider.writeAsOtherClient(key);
       for (const value of ["a", "b"]) await publisher.applyMutation(call, { key, value: Buffer.from(value), expectedVersion: undefined });
       const listIds = () => provider.listRecords(key).map(({ operationId }) => operationId);
       const [operationIds, predecessor] = [listIds(), getElement(provider.listRecords(key), 0)];
       provider.generation++;
-      provider.records.set(key, [origin === "kept" ? predecessor : provider.log.bindWrite(predecessor, origin === "new" ? 1 : 0)]);
-      await queue.resendPending(call, key);
+      provider.records.set(key, [
+        origin === "kept" ? predecessor : { ...predecessor, binding: { nonce: 1, originGeneration: origin === "new" ? 1 : 0 } },
+      ]);
+      await resendPending(tab, call, key);
       for (const write of provider.received) provider.applyWrite(write);
       assert.deepEqual(listIds(), origin === "new" ? [predecessor.operationId] : operationIds);
       assert.deepEqual(
-        outbox.listEntries().map(({ state }) => state),
+        outbox.listRecords().map(({ state }) => state),
         Array(2).fill(origin === "new" ? "failed" : "receipted"),
       );
     }));
@@ -473,11 +520,12 @@ for (const hasNonces of [true, false]) {
     runInVirtualTime(context, async () => {
       const model = new Model(0);
       const provider = Object.assign(model.provider, { isHealthy: true, hasNonces });
-      const { scope, publisher, queue, outbox } = model.openTab(false);
+      const tab = model.openTab(false);
+      const { scope, publisher, outbox } = tab;
       const [key, call] = ["demo/a", { scope, policy: "require", isWrite: true } satisfies Call];
       for (const value of ["a", "b"]) await publisher.applyMutation(call, { key, value: Buffer.from(value), expectedVersion: undefined });
       const later = getElement(provider.listRecords(key), 1);
-      await outbox.updateEntries([later.operationId], (entry) => ({ ...entry, isConfirmed: !hasNonces }));
+      await outbox.commitEvent((core) => (getElement(core.listedWrites, 1).isConfirmed = !hasNonces));
       provider.generation++;
       if (!hasNonces) {
         provider.records.delete(key);
@@ -485,8 +533,8 @@ for (const hasNonces of [true, false]) {
         provider.applyWrite(later);
       }
       provider.prunedVersions.set(key, 2);
-      await queue.resendPending(call, key);
-      assert.equal(getElement(outbox.listEntries(), 0).state, hasNonces ? "receipted" : "superseded");
+      await resendPending(tab, call, key);
+      assert.equal(getElement(outbox.listRecords(), 0).state, hasNonces ? "receipted" : "superseded");
     }));
 }
 
@@ -523,7 +571,7 @@ function openHealthyModel() {
     provider.writeDelayMs = 2000;
     await assert.rejects(deleteKey(tab, 1000), { code: "unknown_outcome" });
     provider.writeDelayMs = 0;
-    return getStatus(getElement(tab.outbox.listEntries(), 0));
+    return getStatus(getElement(tab.outbox.listRecords(), 0));
   };
   return { model, provider, tab, key, deleteKey, createPendingWrite };
 }
@@ -552,7 +600,7 @@ test("a backup fails no write that applied with a pruned version", (context) =>
     const { model, provider, tab, key, createPendingWrite } = openHealthyModel();
     const canceled = await createPendingWrite();
     await createPendingWrite();
-    const { operationId } = getElement(tab.outbox.listEntries(), 1).write;
+    const { operationId } = getElement(tab.outbox.listRecords(), 1).write;
     const backup = await model.createBackup();
     await tab.publisher.cancelWrite({ scope: tab.scope, policy: "require", isWrite: true }, canceled);
     assert.equal(getElement(provider.listRecords(key), 0).operationId, operationId);
@@ -567,19 +615,19 @@ test("a reopened client cancels a queued write in one call after 100 later versi
     const { model, provider, tab, key, createPendingWrite } = openHealthyModel();
     for (let count = 0; count < 2; count++) await createPendingWrite();
     for (let count = 0; count < 100; count++) provider.writeAsOtherClient(key);
-    const [{ scope, publisher }, queued] = [model.openTab(false), getStatus(getElement(tab.outbox.listEntries(), 1))];
+    const [{ scope, publisher }, queued] = [model.openTab(false), getStatus(getElement(tab.outbox.listRecords(), 1))];
     assert.equal((await publisher.cancelWrite({ scope, policy: "require", isWrite: true }, queued)).state, "failed");
   }));
 
-test("expected failure: a reopened client decides the write of an ended call after 100 later versions", (context) =>
+test("a reopened client decides the write of an ended call after 100 later versions", (context) =>
   runInVirtualTime(context, async () => {
     const { model, provider, key, createPendingWrite } = openHealthyModel();
     const { operationId } = await createPendingWrite();
     await sleep(1000);
     for (let count = 0; count < 100; count++) provider.writeAsOtherClient(key);
-    const { scope, queue, outbox } = model.openTab(false);
-    await queue.resendPending({ scope, policy: "require", isWrite: true }, key);
-    await expectFailure(() => assert.equal(outbox.getEntry(operationId)?.state, "failed"));
+    const reopened = model.openTab(false);
+    await resendPending(reopened, reopened, key);
+    assert.equal(reopened.outbox.storedRecords.get(operationId)?.state, "failed");
   }));
 
 test("a retry after a slow attempt reads the key only once", (context) =>
@@ -599,13 +647,55 @@ test("a deletion applies behind puts that are refused for lack of space", (conte
   runInVirtualTime(context, async () => {
     const { provider, tab, key, deleteKey } = openHealthyModel();
     Object.assign(provider, { isHealthy: false, faults: [], hasLowDisks: true });
-    const listStates = () => tab.outbox.listEntries().map((entry) => getStatus(entry).state);
+    const listStates = () => tab.outbox.listRecords().map((entry) => getStatus(entry).state);
     const mutation = { key, value: new Uint8Array(MAX_VALUE_BYTES + 1), expectedVersion: undefined };
     for (let count = 0; count < 2; count++)
       await assert.rejects(tab.publisher.applyMutation({ scope: tab.scope, policy: "require", isWrite: true }, mutation), /no space/);
     assert.deepEqual(listStates(), ["pending", "pending"]);
     assert.equal((await deleteKey(tab)).version, 1);
     assert.deepEqual(listStates(), ["failed", "failed", "receipted"]);
+  }));
+
+test("a conditional deletion applies behind a put that is refused for lack of space", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const expectedVersion of [0, 1]) {
+      const { provider, tab, key } = openHealthyModel();
+      Object.assign(provider, { isHealthy: false, faults: [], hasLowDisks: true });
+      const applyMutation = (change: KeyChange) =>
+        tab.scope.run((scope) => tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, change), { timeoutMs: 10_000 });
+      await assert.rejects(applyMutation({ key, value: new Uint8Array(MAX_VALUE_BYTES + 1) }), /no space/);
+      assert.equal((await applyMutation({ key, expectedVersion })).version, 1);
+    }
+  }));
+
+test("confirmed writes keep their receipts in a successor that starts with them", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, deleteKey } = openHealthyModel();
+    const writes = [await deleteKey(tab), await deleteKey(tab)];
+    provider.writeAsOtherClient(key);
+    provider.pruneEntries();
+    Object.assign(provider, { generation: 1, keepsConfirmedWrites: true });
+    for (const client of [tab, model.openTab(false)]) {
+      await resendPending(client, client, key);
+      assert.deepEqual(client.outbox.listRecords().map(getStatus), writes);
+    }
+  }));
+
+test("a call repeats its deletion after another tab has failed its write", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, deleteKey } = openHealthyModel();
+    provider.writeDelayMs = 3000;
+    const deletion = deleteKey(tab);
+    await sleep(1000);
+    provider.writeDelayMs = 0;
+    provider.writeAsOtherClient(key);
+    const other = model.openTab(false);
+    await resendPending(other, other, key);
+    const failed = getStatus(getElement(other.outbox.listRecords(), 0));
+    assert.deepEqual([failed.state, (await deletion).version], ["failed", 2]);
+    await assert.rejects(other.publisher.cancelWrite({ scope: other.scope, policy: "require", isWrite: true }, failed), {
+      code: "unknown_outcome",
+    });
   }));
 
 test("the search for a retry fits a call on a slow link", (context) =>
@@ -635,7 +725,7 @@ test("a write without a signature blocks no other signer", (context) =>
     provider.generation++;
     const owner = model.openTab(false, provider.log.descriptor.owner);
     assert.equal((await deleteKey(owner)).version, 1);
-    assert.equal(owner.outbox.getEntry(operationId)?.state, "failed");
+    assert.equal(owner.outbox.storedRecords.get(operationId)?.state, "failed");
   }));
 
 test("a revoked publisher cancels its write", (context) =>

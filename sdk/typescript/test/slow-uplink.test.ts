@@ -1,9 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import type { Outbox } from "../src/client/outbox.js";
-import { Tracker } from "../src/client/tracker.js";
-import type { WriteQueue } from "../src/client/write-queue.js";
-import { Scope } from "../src/concurrency/scope.js";
+import type { Exchanger } from "../src/client/exchange.js";
+import { History } from "../src/client/history.js";
+import { OutboxStore } from "../src/client/outbox-store.js";
+import { Publisher } from "../src/client/publisher.js";
+import type { Call } from "../src/client/policy.js";
+import { resendWrites } from "../src/client/resend.js";
+import { Sender } from "../src/client/send.js";
+import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { MemoryStore, type Transport } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { Nodes } from "../src/routing/nodes.js";
@@ -74,14 +78,24 @@ test("expected failure: an upload leaves a dead connection to every server withi
 for (const valueByteCount of [1, 200_000]) {
   test(`a resend of ${valueByteCount} bytes that needs a minute on a slow link gets that time`, (context) =>
     runInVirtualTime(context, async () => {
-      const client = assembleClient(waitForAbort, new MemoryStore());
+      const assembled = assembleClient(waitForAbort, new MemoryStore());
+      const signer = { publicKey: assembled.network.log.descriptor.owner, sign: () => Promise.resolve(new Uint8Array(64).fill(1)) };
+      const client = { ...assembled, options: { ...assembled.options, signer } };
       if (valueByteCount > 1) client.network.nodes.roundTrip.addSample(1);
-      const pending = [{ state: "pending", write: { key: "key" }, valueByteCount }];
-      const outbox = { listUnreceipted: () => pending, listEntries: () => [], removeFinished: () => Promise.resolve() };
-      const queue = { resendPending: ({ scope }: { scope: Scope }) => scope.sleep(60_000).then(() => pending.pop()) };
-      new Tracker(client, outbox as unknown as Outbox, queue as unknown as WriteQueue).startLoops();
+      let uploadCount = 0;
+      const run = ({ scope }: Call) => scope.sleep(60_000).then(() => Promise.reject(new Error(`upload ${++uploadCount} has no response`)));
+      const exchanger = { run, loadSession: () => Promise.resolve() } as unknown as Exchanger;
+      const outbox = new OutboxStore(client);
+      const sender = new Sender(client, exchanger, outbox, new History(client.network));
+      const publisher = new Publisher(client, exchanger, outbox, sender);
+      await outbox.loadChanges();
+      publisher.observeVersion("key", 0);
+      const putValue = (scope: Scope) =>
+        publisher.applyMutation({ scope, policy: "wait", isWrite: true }, { key: "key", value: new Uint8Array(valueByteCount) });
+      await assert.rejects(client.scope.run(putValue, { timeoutMs: 100 }), { code: "unknown_outcome" });
+      runDetached(resendWrites(client, outbox, sender, () => undefined));
       await sleep(200_000);
       client.scope.cancel(new Error("the test has ended"));
-      assert.deepEqual(pending, []);
+      assert.ok(uploadCount > 0);
     }));
 }

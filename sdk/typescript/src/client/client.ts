@@ -1,4 +1,4 @@
-import { runDetached, Scope, type ScopeLimits } from "../concurrency/scope.js";
+import { Scope, type ScopeLimits } from "../concurrency/scope.js";
 import { checkInteger, hasCode, TallyrodError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getElement, isFulfilled } from "../protocol/check.js";
@@ -14,19 +14,18 @@ import { Exchanger } from "./exchange.js";
 import { History } from "./history.js";
 import { Network } from "./network.js";
 import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, notifyListener, type WriteOptions } from "./options.js";
-import { getStatus } from "./outbox-entry.js";
-import { Outbox } from "./outbox.js";
+import { OutboxStore } from "./outbox-store.js";
+import { getStatus } from "./outbox/record.js";
 import { watchPage } from "./page.js";
 import { type Call, PolicyEnforcer, selectPolicy } from "./policy.js";
 import { ProgressFollower } from "./progress.js";
-import { type Mutation, Publisher } from "./publisher.js";
+import { type KeyChange, Publisher } from "./publisher.js";
 import { readInParts, readItems } from "./read.js";
 import { type AttestationResult, type Item, NotCoveredError, type Query, WRITE_STATES, type WriteStatus } from "./results.js";
 import { Sender } from "./send.js";
 import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
 import { Tracker } from "./tracker.js";
-import { WriteQueue } from "./write-queue.js";
 
 /** `close` waits this long for the store, or until its deadline if that is later. A blocked store then closes when it can. */
 const STORE_CLOSE_TIMEOUT_MS = 2000;
@@ -42,7 +41,7 @@ export class Client {
   readonly #enforcer: PolicyEnforcer;
   readonly #exchanger: Exchanger;
   readonly #attester: Attester;
-  readonly #outbox: Outbox;
+  readonly #outbox: OutboxStore;
   readonly #sender: Sender;
   readonly #publisher: Publisher;
   readonly #tracker: Tracker;
@@ -60,14 +59,13 @@ export class Client {
     this.#attester = new Attester(
       context,
       this.#confirmer,
-      () => void this.#tracker.resumeWrites().catch((error: unknown) => reportError(context, error)),
+      () => void this.#outbox.loadChanges().catch((error: unknown) => reportError(context, error)),
     );
     this.#exchanger = new Exchanger(context, this.#confirmer, this.#enforcer, () => this.#attester.scheduleAttestation());
-    this.#outbox = new Outbox(context);
+    this.#outbox = new OutboxStore(context);
     const sender = (this.#sender = new Sender(context, this.#exchanger, this.#outbox, new History(network)));
-    const queue = new WriteQueue(context, this.#outbox, sender);
-    this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender, queue);
-    this.#tracker = new Tracker(context, this.#outbox, queue);
+    this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender);
+    this.#tracker = new Tracker(context, this.#outbox, sender, this.#confirmer);
   }
 
   /** Returns a client with the state in its store, and resumes the attestations and writes that the store holds. */
@@ -85,14 +83,14 @@ export class Client {
     if (lossReason) notifyListener(options.onError ?? console.error, new TallyrodError("not_found", lossReason));
     try {
       const { session, attestations } = await state.open();
-      await client.#tracker.resumeWrites();
+      await client.#outbox.loadChanges();
       if (attestations.length > 0) await client.#attester.loadMatchedKeys();
       if (session.isUnattested || attestations.length > 0) client.#attester.attestInBackground();
     } catch (error) {
       await state.close();
       throw error;
     }
-    client.#tracker.watchStore();
+    client.#tracker.startLoops();
     if (typeof document !== "undefined") watchPage(client.#context, client.#confirmer, client.#attester);
     return client;
   }
@@ -161,14 +159,14 @@ export class Client {
    * it can never apply. It fails with `conflict` if the write was applied first. After `unknown_outcome`, call it again.
    */
   cancelWrite(write: WriteStatus, options: CallOptions = {}): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#publisher.cancelWrite(call, write)).finally(() => this.#tracker.startLoops());
+    return this.#runCall(options, true, (call) => this.#publisher.cancelWrite(call, write));
   }
 
   /** Returns the writes in the outbox, including those of other tabs. */
   listWrites(): Promise<WriteStatus[]> {
     return this.#runOperation({}, async (scope) => {
-      await scope.wait(this.#tracker.resumeWrites());
-      return this.#outbox.listEntries().map(getStatus);
+      await scope.wait(this.#outbox.loadChanges());
+      return this.#outbox.listRecords().map(getStatus);
     });
   }
 
@@ -245,9 +243,7 @@ export class Client {
     );
   }
 
-  #write(mutation: Mutation, options: CallOptions): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation)).finally(() =>
-      runDetached(this.#tracker.resumeWrites()),
-    );
+  #write(mutation: KeyChange, options: CallOptions): Promise<WriteStatus> {
+    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation));
   }
 }

@@ -1,5 +1,5 @@
 import type { Scope } from "../concurrency/scope.js";
-import { concatBytes, type Hex, hexToBytes } from "../protocol/bytes.js";
+import { concatBytes, hexToBytes } from "../protocol/bytes.js";
 import { check, isFulfilled } from "../protocol/check.js";
 import { decode, encode, struct, uint } from "../protocol/codec.js";
 import { ProvenRanges, type TreeHead } from "../protocol/merkle.js";
@@ -7,10 +7,10 @@ import { ProofRequest, ProofResponse } from "../protocol/record.js";
 import { describeVersion, Entry, hashEntry, Key } from "../protocol/write.js";
 import { getHttpStatus } from "../routing/status-error.js";
 import type { Network } from "./network.js";
-import type { OutboxEntry } from "./outbox-entry.js";
+import type { Holder } from "./outbox/history.js";
+import type { WriteRecord } from "./outbox/record.js";
 import { ProgressFollower } from "./progress.js";
 import { UnconfirmedError, type WriteReceipt } from "./results.js";
-import type { Holder } from "./write-order.js";
 
 const HolderRequest = struct({ key: Key, version: uint });
 const HolderResponse = struct({ index: uint, entry: Entry });
@@ -52,12 +52,12 @@ export class History {
       throw new UnconfirmedError("unconfirmed", "the saved log lacks the entry of its receipt");
   }
 
-  /** Returns the operation IDs of those `entries` that the log of their previous receipt has saved. */
-  async findSavedInPreviousLog(parent: Scope, entries: OutboxEntry[]): Promise<Hex[]> {
+  /** Returns those previous receipts of `entries` that their log has saved. */
+  async findSavedInPreviousLog(parent: Scope, entries: WriteRecord[]): Promise<WriteReceipt[]> {
     const { network } = this;
-    const savedIds: Hex[] = [];
+    const savedReceipts: WriteReceipt[] = [];
     if (entries.some(({ previousReceipt }) => previousReceipt)) await parent.wait(network.refreshState());
-    const proveSaved = async (scope: Scope, { write, isConfirmed, previousReceipt }: OutboxEntry) => {
+    const proveSaved = async (scope: Scope, { isConfirmed, previousReceipt }: WriteRecord) => {
       if (!previousReceipt) return;
       const { log, index, leafHash } = previousReceipt;
       const { saved } = network.getProgress(log);
@@ -72,7 +72,7 @@ export class History {
           network.nodes.callAny(scope, { endpoints: network.listAggregators(log), route: "/v1/log-proof", request, parse }),
         ))
       )
-        savedIds.push(write.operationId);
+        savedReceipts.push(previousReceipt);
     };
     // The nodes of an earlier log may be gone for good, so a missing proof leaves the write undecided.
     await parent.run(
@@ -82,7 +82,7 @@ export class History {
       { timeoutMs: PREVIOUS_LOG_TIMEOUT_MS },
     );
     parent.signal.throwIfAborted();
-    return savedIds;
+    return savedReceipts;
   }
 
   /** Reports whether the log under `head` has the entry of `receipt`. */

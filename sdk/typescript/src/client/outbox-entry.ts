@@ -1,15 +1,15 @@
-// The stored form of a write.
+// The stored form of a write, and its conversion from those of earlier releases.
 import type { Hex } from "../protocol/bytes.js";
-import { tryCall } from "../protocol/check.js";
 import {
   bool,
-  decode,
+  type Codec,
+  encode,
   enumeration,
   hash,
   type Infer,
   list,
-  merge,
   optional,
+  refine,
   struct,
   trailing,
   uint,
@@ -18,25 +18,26 @@ import {
 import { hashKey } from "../protocol/hash.js";
 import { TreeHead } from "../protocol/merkle.js";
 import { OperationId, Write } from "../protocol/write.js";
-import { WRITE_STATES, type WriteStatus } from "./results.js";
-import { decodeStored } from "./state.js";
+import { isSigned, NO_SIGNATURE, type VersionRange, type WriteRecord } from "./outbox/record.js";
+import { WRITE_STATES, type WriteState } from "./results.js";
 
 /** Prefixes of store keys that end with an operation ID. */
 export const WRITE_PREFIX = "write/";
+export const ARCHIVE_PREFIX = "archive/";
 export const VALUE_PREFIX = "value/";
 export const PENDING_PREFIX = "pending/";
-/** Marks a queued write whose version has changed, until a client with its signer signs it. */
-export const NO_SIGNATURE = "00".repeat(64);
 export const NO_PREDECESSOR = "00".repeat(16);
 /** The number of removed writes whose last state is kept. */
 export const MAX_OUTCOMES = 1024;
 
-/** A `queued` write is pending and was never sent, because it follows an unresolved one. A `canceled` one has failed, and is not retried. */
+/** Only earlier releases store "queued" and "canceled", in place of two flags. */
 const StoredState = enumeration([...WRITE_STATES, "queued", "canceled"]);
 const StoredReceipt = optional(struct({ log: hash, head: TreeHead, index: uint, leafHash: hash }));
+const StoredRange = optional(refine(list(uint, 2), ({ length }) => length === 2, "expected 2 versions")) as Codec<VersionRange | undefined>;
+const flag: Codec<boolean | undefined> = { ...bool, write: (writer, value = false) => bool.write(writer, value) };
 
-/** The fields of an {@link OutboxEntry} that earlier releases stored. */
-export const OutboxWrite = versioned(
+/** A write without its value, which is stored under its own key. Each release has added one trailing field. */
+export const OutboxEntry = versioned(
   struct({
     write: Write,
     valueByteCount: uint,
@@ -44,77 +45,101 @@ export const OutboxWrite = versioned(
     receipt: StoredReceipt,
     /** In the second release, the earlier write on whose outcome an unconditional write's version depends. */
     predecessorId: trailing(OperationId),
-  }),
-);
-export type OutboxWrite = Infer<typeof OutboxWrite>;
-
-/** A write that no consistent epoch covers yet. Its value is stored under its own key. */
-export const OutboxEntry = merge(
-  OutboxWrite,
-  struct({
-    /** Orders the writes of one key by their calls. It is 0 until an entry of an earlier release is migrated. */
-    sequence: uint,
-    /** The key's highest version that the client knew during the call. Every later one below the write's must be the client's own. */
-    knownVersion: uint,
-    /** Allows signing the write again with another version. */
-    isUnconditional: bool,
-    /** Whether the receipt was confirmed. A write keeps it while it is pending in a successor log. */
-    isConfirmed: bool,
-    /** The receipt of the write in an earlier log, until it is signed again. */
-    previousReceipt: StoredReceipt,
+    order: trailing(
+      struct({ sequence: uint, knownVersion: uint, isUnconditional: flag, isConfirmed: flag, previousReceipt: StoredReceipt }),
+    ),
+    facts: trailing(
+      struct({
+        isQueued: flag,
+        isReplacement: flag,
+        isDetached: flag,
+        mayBeRetried: flag,
+        isStopped: flag,
+        hasMissingHolder: flag,
+        isCanceled: flag,
+        isRepeated: flag,
+        copyVersions: StoredRange,
+      }),
+    ),
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
 
-/** Decodes the entry that any release has stored under `storeKey`. */
-export function decodeEntry(storeKey: string, stored: Uint8Array): OutboxEntry {
-  const legacy = tryCall(() => decode(OutboxWrite, stored));
-  if (!legacy) return decodeStored(OutboxEntry, storeKey, stored);
-  const { predecessorId = NO_PREDECESSOR } = legacy;
-  return {
-    ...legacy,
-    predecessorId,
-    sequence: 0,
-    knownVersion: 0,
-    isUnconditional: predecessorId !== NO_PREDECESSOR,
-    isConfirmed: false,
-    previousReceipt: undefined,
-  };
-}
-
-/** The last states of the most recently removed writes, for the clients that did not see them. */
+/** The last states of the writes that an earlier release has removed. */
 export const Outcomes = versioned(
   list(struct({ operationId: OperationId, version: uint, state: StoredState, receipt: StoredReceipt }), MAX_OUTCOMES),
 );
 export type Outcome = Infer<typeof Outcomes>[number];
 
-/** Returns the prefix under which the store has the operation ID of each pending write of `key`. */
+/** Returns the prefix under which the store has the operation ID of each write of `key` that is being sent. */
 export function getPendingPrefix(key: string): string {
   return `${PENDING_PREFIX}${hashKey(key)}/`;
 }
 
-/** Reports whether the write is still to be sent. */
-export function isPending({ state }: OutboxWrite): boolean {
-  return state === "pending" || state === "queued";
+/** Returns the state that the application sees. */
+export function convertState(state: Outcome["state"]): WriteState {
+  return state === "queued" ? "pending" : state === "canceled" ? "failed" : state;
 }
 
-/** Reports whether the write has no receipt and is no longer sent. */
-export function isFinished(entry: OutboxWrite): boolean {
-  return !isPending(entry) && !entry.receipt;
+/** Returns the stored form of `record`. */
+export function encodeRecord(record: WriteRecord): Uint8Array {
+  return encode(OutboxEntry, { ...record, predecessorId: NO_PREDECESSOR, order: record, facts: record } as OutboxEntry);
 }
 
-/** Returns the last state of an outbox entry. */
-export function getOutcome({ write: { operationId, version }, state, receipt }: OutboxWrite): Outcome {
-  return { operationId, version, state, receipt };
+/** Converts the entry of any release. One without `order` gets the sequence number 0, until {@link orderRecords}. */
+export function convertEntry(
+  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts }: OutboxEntry,
+  isArchived: boolean,
+): WriteRecord {
+  const isUnconditional = predecessorId !== NO_PREDECESSOR;
+  const record: WriteRecord = {
+    write,
+    valueByteCount,
+    state: convertState(state),
+    receipt,
+    isArchived,
+    sequence: 0,
+    knownVersion: 0,
+    isUnconditional,
+    ...order,
+    ...facts,
+  };
+  if (facts) return record;
+  record.isQueued = state === "queued" || !isSigned(record);
+  record.isCanceled = state === "canceled";
+  record.mayBeRetried = state === "withdrawn" && record.isUnconditional;
+  if (receipt) record.previousReceipt = undefined;
+  return record;
 }
 
-/** Returns the application's view of the `outcome` of a write. */
-export function buildStatus({ key, valueHash }: { key: string; valueHash: Hex }, outcome: Outcome): WriteStatus {
-  const state = outcome.state === "queued" ? "pending" : outcome.state === "canceled" ? "failed" : outcome.state;
-  return { ...outcome, key, valueHash, state, confirmed: false };
-}
-
-/** Returns the application's view of an outbox entry. */
-export function getStatus(entry: OutboxWrite): WriteStatus {
-  return buildStatus(entry.write, getOutcome(entry));
+/** Gives the records of the first two releases, which map to their predecessors, an order and known versions. Those renumbered a queued write only when it was next. */
+export function orderRecords(predecessorIds: Map<WriteRecord, Hex | undefined>, outcomes: Outcome[]): void {
+  // The first release could give a put and the deletion after it one version. The deletion must win.
+  const records = [...predecessorIds.keys()].sort(
+    ({ write: first }, { write: second }) => first.version - second.version || Number(second.tombstone) - Number(first.tombstone),
+  );
+  const freeVersions = new Map<WriteRecord, number | undefined>();
+  let sequence = 0;
+  const orderRecord = (record: WriteRecord) => {
+    if (freeVersions.has(record)) return;
+    freeVersions.set(record, undefined);
+    const predecessorId = predecessorIds.get(record);
+    const predecessor = records.find(({ write }) => write.operationId === predecessorId);
+    if (predecessor) orderRecord(predecessor);
+    let version: number | undefined = record.write.version;
+    const isUnsent = record.isQueued === true || record.isCanceled;
+    if (isUnsent) {
+      const removed = outcomes.find(({ operationId }) => operationId === predecessorId);
+      version = predecessor ? freeVersions.get(predecessor) : removed?.receipt && removed.version + 1;
+    }
+    record.sequence = ++sequence;
+    record.knownVersion = isUnsent && predecessor ? predecessor.knownVersion : (version ?? 1) - 1;
+    if (record.isQueued && version !== record.write.version) {
+      if (version) record.write = { ...record.write, version, signature: NO_SIGNATURE };
+      else record.state = "failed";
+    }
+    if (version && (record.state === "pending" || record.receipt)) freeVersions.set(record, version + 1);
+    else if (record.state === "withdrawn" || record.isCanceled) freeVersions.set(record, version);
+  };
+  records.forEach(orderRecord);
 }

@@ -2,7 +2,7 @@ import { checkInteger, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
-import type { Log } from "../protocol/log.js";
+import type { Checkpoint, Log } from "../protocol/log.js";
 import { MAX_READ_KEYS } from "../protocol/observation.js";
 import {
   ANY_VERSION,
@@ -15,11 +15,12 @@ import {
   ReadResponse,
   verifyRead,
 } from "../protocol/receipt.js";
-import { findKeyProblem, type Write } from "../protocol/write.js";
+import { type Entry, findKeyProblem, hashEntry } from "../protocol/write.js";
 import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Exchange, Exchanger, ExchangeResult } from "./exchange.js";
+import type { Holder } from "./outbox/history.js";
 import type { Call } from "./policy.js";
-import type { Item, Query } from "./results.js";
+import type { Item, Query, WriteReceipt } from "./results.js";
 import { logOperation } from "./session.js";
 
 /** Throws an `invalid` error for a key that no write can have. */
@@ -28,7 +29,14 @@ export function checkKey(key: string): void {
   if (problem) throw new TallyrodError("invalid", problem);
 }
 
-type ReadHooks = Pick<Exchange<ReadResponse>, "onValid" | "onStored">;
+type ReadHooks = Pick<Exchange<ReadResponse>, "onValid">;
+
+/** The read's tick serves as the receipt of each record, because one in the initial state of a successor log has no entry. */
+export interface ReadRecords {
+  holders: Holder[];
+  isConfirmed: boolean;
+  tickReceipt: WriteReceipt;
+}
 
 /** Returns `queries` without their known versions if `log` is a successor, which may have given a lost write's version to another. */
 function clearAmbiguousVersions(log: Log, queries: KeyQuery[]): KeyQuery[] {
@@ -57,15 +65,22 @@ function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?:
   });
 }
 
-/** Returns the record of `key` without transferring its value. This read serves a write and is not in the operation log. */
-export async function readRecord(
-  exchanger: Exchanger,
-  call: Call,
-  key: string,
-  hooks?: ReadHooks,
-): Promise<{ record: Write | undefined; isConfirmed: boolean }> {
-  const { response, isConfirmed } = await readKeys(exchanger, call, [{ key, knownVersion: ANY_VERSION }], hooks);
-  return { record: response.results[0]?.state.record, isConfirmed };
+/** Returns the records of those `keys` that have one, without their values. This read serves a write and is not in the operation log. */
+export async function readRecords(exchanger: Exchanger, call: Call, keys: string[], hooks?: ReadHooks): Promise<ReadRecords> {
+  const { response, isConfirmed, log } = await readKeys(
+    exchanger,
+    call,
+    keys.map((key) => ({ key, knownVersion: ANY_VERSION })),
+    hooks,
+  );
+  const tickReceipt = buildReceipt(log, response.checkpoint, response.checkpoint.size - 1, response.tick);
+  const holders = response.results.flatMap(({ state }) => (state.record ? { write: state.record, receipt: tickReceipt } : []));
+  return { holders, isConfirmed, tickReceipt };
+}
+
+/** Returns the receipt of the `entry` at `index` under a checkpoint of `log`. */
+export function buildReceipt(log: Log, { size, root }: Checkpoint, index: number, entry: Entry): WriteReceipt {
+  return { log: log.id, head: { size, root }, index, leafHash: hashEntry(entry) };
 }
 
 /** Reads keys at one log position, and adds them to the operation log. */

@@ -1,137 +1,134 @@
+import { runDetached, type Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
-import type { Hex } from "../protocol/bytes.js";
-import { getElement } from "../protocol/check.js";
+import { getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
-import type { Checkpoint, Log } from "../protocol/log.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
-import { describeVersion, type Entry, getRegistrationKey, hashEntry, hashWrite, type Write } from "../protocol/write.js";
-import type { AttemptHook } from "../routing/nodes.js";
-import { getHttpStatus, NO_SPACE_STATUS, StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
+import { describeVersion, type Write } from "../protocol/write.js";
+import { StatusError } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
 import type { History } from "./history.js";
-import { isPending, NO_SIGNATURE, type OutboxEntry, VALUE_PREFIX } from "./outbox-entry.js";
-import type { Outbox } from "./outbox.js";
+import { getPendingPrefix, VALUE_PREFIX } from "./outbox-entry.js";
+import type { OutboxEvent, OutboxStore } from "./outbox-store.js";
+import { detachCall, type OutboxCall } from "./outbox/call.js";
+import { finishValueFetch } from "./outbox/cancel.js";
+import type { Outbox } from "./outbox/outbox.js";
+import { signIfPossible } from "./outbox/queue.js";
+import { isSameWrite, isUnresolved } from "./outbox/record.js";
+import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
+import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
+import { completeSharedWrite } from "./outbox/table.js";
 import type { Call } from "./policy.js";
-import { readRecord } from "./read.js";
-import { type Item, UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
+import { buildReceipt, readItems, type ReadRecords, readRecords } from "./read.js";
+import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
 import { logOperation, type Session } from "./session.js";
-import {
-  blocksDeletion,
-  blocksOtherSigner,
-  closeGap,
-  failEntry,
-  findOwnWrite,
-  type Holder,
-  type Inspection,
-  isUnresolved,
-  rebindWrite,
-  recordInspection,
-  recordReceipt,
-  stopSending,
-  supersedePending,
-} from "./write-order.js";
 
-/** The number of replicas that may refuse a write before the client backs off. */
-const MAX_REFUSALS = 3;
-/** Bounds the later versions whose holders are searched for the retry of a restored write. */
-const MAX_RETRY_VERSIONS = 16;
-/** Bounds of the backoff of one key. */
-const MIN_RESEND_DELAY_MS = 250;
-const MAX_RESEND_DELAY_MS = 8000;
+/** Ends a request without counting as its failure, because its write is no longer to be sent by that call. */
+const INTERRUPTED = new Error("the request was interrupted");
+/** Lets the search for the retry of a restored write fit a call on a slow link. */
+const MAX_CONCURRENT_HOLDER_QUERIES = 17;
 
-/** Returns the pause after `failureCount` earlier pauses. */
-export function computeResendDelay(failureCount: number): number {
-  return Math.min(MIN_RESEND_DELAY_MS * 2 ** failureCount, MAX_RESEND_DELAY_MS);
+/** A call with its part in the outbox's core. */
+export interface WriteCall extends Call {
+  coreCall: OutboxCall;
 }
 
-/** A call whose application waits for the write with `awaitedId`. */
-export interface WriteCall extends Call, AttemptHook {
-  awaitedId?: Hex;
-  /** Returns a recent version of its key, before that write is first sent. */
-  loadRecentVersion?: () => Promise<number>;
-  /** The holder in the confirmed response to one attempt. The inspection of that attempt does not fetch it again. */
-  confirmedHolder?: Holder | undefined;
+/** Ends the request of `call`, if it has one, with `error`. */
+export function endRequest(outbox: Outbox, call: OutboxCall, error: unknown): void {
+  const sentWrites = call.runningRequest?.sentWrites ?? [];
+  if (call.runningRequest?.sendAnswer) {
+    finishSend(outbox, call, false, error);
+    if (error !== INTERRUPTED) detachCall(outbox, call, error);
+  } else if (call.runningRequest) (error === INTERRUPTED ? finishRequest : failRequest)(outbox, call, error);
+  for (const sent of sentWrites) if (sent.state !== "pending") completeSharedWrite(outbox, sent);
 }
 
-function buildReceipt(log: Log, { size, root }: Checkpoint, index: number, entry: Entry): WriteReceipt {
-  return { log: log.id, head: { size, root }, index, leafHash: hashEntry(entry) };
-}
-
-/** Submits durable pending writes, and records what the responses prove. A retry reuses the signed write, so it is applied at most once. */
+/** Performs the requests of the outbox's core, and gives it their verified responses. */
 export class Sender {
+  /** The running background requests by the key that they keep busy. */
+  readonly #resends = new Map<string | undefined, Scope>();
+
   constructor(
     private readonly context: Context,
     private readonly exchanger: Exchanger,
-    private readonly outbox: Outbox,
+    private readonly outbox: OutboxStore,
     private readonly history: History,
   ) {}
 
-  /** Sends `pending` to one replica after another until it is resolved or has another version. Returns whether a response of this call was its receipt. */
-  async sendWrite(call: WriteCall, { write, valueByteCount }: OutboxEntry): Promise<boolean> {
-    const { outbox } = this;
-    const value =
-      valueByteCount === 0 ? new Uint8Array() : await call.scope.wait(this.context.state.store.get(VALUE_PREFIX + write.operationId));
-    const avoidedUrls: string[] = [];
-    for (let permanentCount = 0; ;) {
-      // Another tab may have resolved or canceled the write, and a successor log may need earlier ones first.
-      if (!value || avoidedUrls.length > 0) await call.scope.wait(outbox.loadPending(write.key));
-      if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
-      if (!value) throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
-      const isSigned = write.signature !== NO_SIGNATURE;
-      const attempt = { ...call };
-      const refusal = isSigned
-        ? await this.#submitWrite(attempt, write, value, avoidedUrls)
-        : new TallyrodError("unavailable", `only a client with the signing key ${write.signer} can sign ${describeVersion(write)}`);
-      if (!refusal) return true;
-      if (refusal.code === "refused") permanentCount++;
-      const httpStatus = getHttpStatus(refusal);
-      const isExhausted = permanentCount >= MAX_REFUSALS || !isSigned || httpStatus === NO_SPACE_STATUS;
-      // Another replica may accept the write while no read is confirmed.
-      const isLastReplica = avoidedUrls.length % MAX_REFUSALS === 0;
-      if (!isLastReplica) attempt.omitsRetries = true;
-      await this.#inspectRefusal(attempt, write, httpStatus, isExhausted).catch((error: unknown) => {
-        if (!(error instanceof UnconfirmedError) || isLastReplica) throw error;
-      });
-      if (!findFirstPending(outbox.listUnreceipted(write.key), write)) return false;
-      if (isExhausted) throw refusal;
-      if (avoidedUrls.length >= MAX_REFUSALS)
-        await call.scope.sleep(computeResendDelay(avoidedUrls.length - MAX_REFUSALS)).catch(() => Promise.reject(refusal));
-    }
-  }
-
-  /** Resolves the withdrawn writes of `key` whose versions are taken, those that were queued, and the given one if its registration has changed. */
-  async inspectWithdrawn(call: Call, { key, operationId }: WriteStatus): Promise<void> {
-    const [inspection, isRevoked] = await this.#inspectWrite(
-      call,
-      this.outbox.getEntry(operationId)?.write ?? { key, registrationVersion: 0 },
-    );
-    await call.scope.wait(
-      this.outbox.updateKey(key, (entries, outcomes) => {
-        recordInspection(entries, outcomes, inspection);
-        for (const entry of entries.filter(({ state }) => state === "withdrawn")) {
-          const isInvalid = entry.write.signature === NO_SIGNATURE || (isRevoked && entry.write.operationId === operationId);
-          if (entry.write.version <= inspection.prunedVersion) entry.state = "superseded";
-          else if (isInvalid && entry.write.version > inspection.version) failEntry(entry, "canceled", inspection);
-        }
-      }),
+  /** Commits an event of a call. It is skipped once `scope` has ended, because the event that ends the call may precede it. */
+  commitEvent<T>(scope: Scope, event: OutboxEvent<T>, signsWrites = false): Promise<T | undefined> {
+    return scope.wait(
+      this.outbox.commitEvent((outbox) => (scope.signal.aborted ? undefined : event(outbox)), signsWrites ? scope : undefined),
     );
   }
 
-  /** Reports whether a confirmed or saved read shows the record of an item as the current one. */
-  async isDurableRecord(call: Call, { key, version, valueHash }: Item): Promise<boolean> {
-    const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
-    if (!isConfirmed) await this.history.waitUntilSaved(call.scope, tickReceipt);
-    return record ? record.version === version && record.valueHash === valueHash : version === 0;
+  /** Polls a call. It signs every pending write of its key, so that a tab without a signer can send those. */
+  async pollCall({ scope, coreCall }: WriteCall, onPoll?: () => void): Promise<PollResult> {
+    const event = (outbox: Outbox) => {
+      const polled = pollCall(outbox, coreCall, scope.deadline?.remainingMs ?? Infinity);
+      const key = (coreCall.tasks[0] ?? coreCall.canceledWrite?.write ?? polled.request?.busyQueues[0])?.key ?? "";
+      for (const pending of outbox.queues.get(key)?.pendingWrites ?? []) {
+        const { write } = pending;
+        signIfPossible(outbox, pending);
+        if (pending.write !== write) outbox.dirtyWrites.add(pending);
+      }
+      if (coreCall.isBackground) outbox.isBackgroundWoken = polled.request !== undefined; // Further keys may be due.
+      coreCall.isWoken = false;
+      onPoll?.();
+      return polled;
+    };
+    return (await this.commitEvent(scope, event, true)) ?? {};
+  }
+
+  /** Returns when `isWoken` holds, or at the time `wakeAt`. */
+  async waitForWakeup(scope: Scope, isWoken: () => boolean, wakeAt: number | undefined): Promise<void> {
+    const timeoutMs = wakeAt && Math.ceil(wakeAt - performance.now());
+    await isFulfilled(scope.run((limited) => this.outbox.changes.waitUntil(limited, isWoken), { timeoutMs }));
+    scope.signal.throwIfAborted();
+  }
+
+  /** Lets a call of the application take over from the background request for `key`. */
+  interruptResend(key: string): void {
+    this.#resends.get(key)?.cancel(INTERRUPTED);
+  }
+
+  /** Performs `request` and commits its outcome. `onError` gets the error of a request that has failed. */
+  async performRequest(call: WriteCall, request: OutboxRequest, timeoutMs?: number, onError?: (error: unknown) => void): Promise<void> {
+    const { coreCall } = call;
+    const resentKey = coreCall.isBackground ? request.busyQueues[0]?.key : undefined;
+    const runRequest = (scope: Scope) => {
+      const retryStop = new AbortController();
+      const watchCore = (predicate: () => unknown, react: () => void) =>
+        runDetached(this.outbox.changes.waitUntil(scope, () => !!predicate()).then(react));
+      watchCore(
+        () => coreCall.stopsRetries,
+        () => retryStop.abort(),
+      );
+      watchCore(
+        () => request.isAborted,
+        () => scope.cancel(INTERRUPTED),
+      );
+      this.#resends.set(resentKey, scope);
+      const limited = { ...call, scope, retryStop: retryStop.signal };
+      return request.kind === "send" ? this.#sendWrite(limited, request) : this.#readForOutbox(limited, request);
+    };
+    const event = await call.scope.run(runRequest, { timeoutMs }).catch((error: unknown): OutboxEvent => {
+      if (call.scope.signal.aborted) throw error;
+      if (error !== INTERRUPTED) onError?.(error);
+      return (outbox) => endRequest(outbox, coreCall, error);
+    });
+    this.#resends.delete(resentKey);
+    await this.commitEvent(call.scope, event);
   }
 
   /** Returns `status` as confirmed if it is. Under the policy "require", it proves an unconfirmed receipt under a confirmed head, or throws. */
   async enforcePolicy(call: Call, status: WriteStatus): Promise<WriteStatus> {
     const { key, operationId, state, receipt } = status;
-    if (status.confirmed || state === "saved" || this.outbox.getEntry(operationId)?.isConfirmed) return { ...status, confirmed: true };
+    if (status.confirmed || state === "saved") return { ...status, confirmed: true };
     if (call.policy !== "require" || !receipt) return status;
     try {
-      const { record, tickReceipt } = await this.#readConfirmed(call, key);
+      const { holders, tickReceipt } = await this.#readConfirmed(call, [key]);
+      const record = holders[0]?.write;
       const isCurrent = record?.operationId === operationId && record.version === status.version && record.valueHash === status.valueHash;
       if (isCurrent || (await this.history.hasEntry(call.scope, tickReceipt.head, receipt))) return { ...status, confirmed: true };
       throw new UnconfirmedError("unconfirmed", "the confirmed log lacks the entry of its receipt");
@@ -141,153 +138,95 @@ export class Sender {
   }
 
   #logIfOwn(session: Session, write: Write | undefined, head: WriteReceipt["head"]): void {
-    if (write && findOwnWrite(this.outbox.listUnreceipted(write.key), write, false))
-      logOperation(session, { ...write, isWrite: true, head });
+    const own = write && this.outbox.storedRecords.get(write.operationId);
+    if (own && isUnresolved(own) && isSameWrite(own.write, write)) logOperation(session, { ...write, isWrite: true, head });
   }
 
-  /** Makes one attempt. Unless that gives a receipt, it returns why, adds the replica to `avoidedUrls`, and sets `call.confirmedHolder`. */
-  async #submitWrite(call: WriteCall, write: Write, value: Uint8Array, avoidedUrls: string[]): Promise<TallyrodError | undefined> {
-    let holder: Holder | undefined;
-    const storeReceipt = (isConfirmed: boolean, shown = holder) =>
-      this.outbox.updateKey(write.key, (entries, outcomes) => shown && recordReceipt(entries, outcomes, shown, isConfirmed));
-    try {
-      const { response, isConfirmed, server } = await this.exchanger.run(call, WriteResponse, (views) => {
-        const request = { writes: [{ write, value }], views: listViews(views) };
-        return {
-          kind: "write",
-          request: encode(WriteRequest, request),
-          avoidedUrls,
-          beforeAttempt: call.beforeAttempt,
-          verify: (log, receipt) => verifyWrite(log, views, request, receipt),
-          observe: ({ checkpoint, proof, results }) =>
-            results
-              .slice(0, 1)
-              .flatMap(({ holder }) => (holder ? { checkpoint, ...holder, proof, key: write.key, state: undefined, read: undefined } : [])),
-          onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.holder?.entry.write, checkpoint),
-          onStored: ({ checkpoint, results }, log, hasConfirmation) => {
-            const shown = results[0]?.holder;
-            holder = shown?.entry.write && { write: shown.entry.write, receipt: buildReceipt(log, checkpoint, shown.index, shown.entry) };
-            return storeReceipt(hasConfirmation);
-          },
-        };
-      });
-      if (isConfirmed && !this.outbox.getEntry(write.operationId)?.isConfirmed) await call.scope.wait(storeReceipt(true));
-      if (holder && hashWrite(holder.write) === hashWrite(write)) return undefined;
-      if (isConfirmed) call.confirmedHolder = holder;
-      const { refusal } = getElement(response.results, 0);
-      avoidedUrls.push(server.url);
-      return refusal
-        ? new StatusError(refusal.status, server.url, refusal.message)
-        : new TallyrodError("unavailable", `${server.url} shows another write with ${describeVersion(write)}`);
-    } catch (error) {
-      if (![TOO_LARGE_STATUS, NO_SPACE_STATUS].includes(getHttpStatus(error))) throw error;
-      return error as StatusError;
+  /** A retry reuses the signed write, so it is applied at most once. Any tab may withdraw the write, so each attempt first checks the store. */
+  async #sendWrite(call: WriteCall, send: OutboxRequest): Promise<OutboxEvent> {
+    const { scope, coreCall } = call;
+    const { state, network } = this.context;
+    const { write, valueByteCount } = getElement(send.sentRecords, 0);
+    const value =
+      valueByteCount === 0
+        ? new Uint8Array()
+        : (send.sentWrites[0]?.waitingTask?.value ?? (await scope.wait(state.store.get(VALUE_PREFIX + write.operationId))));
+    const stopIfOutdated = async () => {
+      if (send.logId !== network.log.id || !(await state.store.get(getPendingPrefix(write.key) + write.operationId)))
+        scope.cancel(INTERRUPTED);
+    };
+    if (!value) {
+      await scope.wait(stopIfOutdated());
+      throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
     }
+    const { isConfirmed, server } = await this.exchanger.run(call, WriteResponse, (views) => {
+      const request = { writes: [{ write, value }], views: listViews(views) };
+      return {
+        kind: "write",
+        request: encode(WriteRequest, request),
+        avoidedUrls: send.refusedBy,
+        beforeAttempt: () => isFulfilled(scope.wait(stopIfOutdated())),
+        verify: (log, receipt) => verifyWrite(log, views, request, receipt),
+        observe: ({ checkpoint, proof, results }) =>
+          results
+            .slice(0, 1)
+            .flatMap(({ holder }) => (holder ? { checkpoint, ...holder, proof, key: write.key, state: undefined, read: undefined } : [])),
+        onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.holder?.entry.write, checkpoint),
+        onStored: ({ checkpoint, results }, log, hasConfirmation) => {
+          const { holder, refusal } = getElement(results, 0);
+          const holders = holder?.entry.write
+            ? [{ write: holder.entry.write, receipt: buildReceipt(log, checkpoint, holder.index, holder.entry) }]
+            : [];
+          const refusals = [refusal && new StatusError(refusal.status, "server", refusal.message)];
+          return this.commitEvent(scope, (outbox) =>
+            recordSendAnswer(outbox, coreCall, { holders, refusals, isConfirmed: hasConfirmation }),
+          );
+        },
+      };
+    });
+    if (send.sendAnswer) send.sendAnswer.replicaUrl = server.url;
+    return (outbox) => finishSend(outbox, coreCall, isConfirmed);
   }
 
-  /** Reads `key` under the policy "require", unless the application continues after a violation. The read's tick serves as a receipt, because a record in the initial state of a successor log has no entry. */
-  async #readConfirmed(
-    call: WriteCall,
-    key: string,
-  ): Promise<{ record: Write | undefined; isConfirmed: boolean; tickReceipt: WriteReceipt }> {
-    let tickReceipt!: WriteReceipt;
-    // Nobody confirms such a log, so an inspection waits until its reads are saved instead.
+  /** Reads `keys` under the policy "require", unless the application continues after a violation. Nobody confirms such a log. */
+  #readConfirmed(call: Call, keys: string[]): Promise<ReadRecords> {
     const isAfterViolation =
       call.policy !== "require" && this.context.options.continueAfterViolation && this.context.state.getLastWritten().session.violation;
-    const readCall: Call = { omitsRetries: call.policy !== "require", ...call, policy: isAfterViolation ? "wait" : "require" };
-    const { record, isConfirmed } = await readRecord(this.exchanger, readCall, key, {
-      onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.state.record, checkpoint),
-      onStored: ({ checkpoint, tick }, log) =>
-        Promise.resolve(void (tickReceipt = buildReceipt(log, checkpoint, checkpoint.size - 1, tick))),
+    const readCall: Call = { ...call, omitsRetries: call.policy !== "require", policy: isAfterViolation ? "wait" : "require" };
+    return readRecords(this.exchanger, readCall, keys, {
+      onValid: ({ checkpoint, results }, session) => results.forEach(({ state }) => this.#logIfOwn(session, state.record, checkpoint)),
     });
-    return { record, isConfirmed, tickReceipt };
   }
 
-  /** Returns the confirmed holders of the unresolved versions of `key` that are not pruned, and then its current record. */
-  async #inspectKey(call: WriteCall, key: string): Promise<Inspection> {
-    const { record, isConfirmed, tickReceipt } = await this.#readConfirmed(call, key);
-    const holders: Holder[] = record ? [{ write: record, receipt: tickReceipt }] : [];
-    if (!isConfirmed) await this.history.waitUntilSaved(call.scope, tickReceipt);
-    const version = record?.version ?? 0;
-    const listUnresolved = () => this.outbox.listUnreceipted(key).filter(isUnresolved);
-    const getLowest = ({ write }: OutboxEntry) => this.outbox.getLowestRestoredVersion(write.operationId);
-    const mayBeRetried = (entry: OutboxEntry) => entry.isUnconditional && getLowest(entry) < Infinity;
-    const candidates = new Set<number>();
-    for (const entry of listUnresolved()) {
-      const last = Math.min(version - 1, entry.write.version + (mayBeRetried(entry) ? MAX_RETRY_VERSIONS : 0));
-      for (let candidate = Math.min(entry.write.version, getLowest(entry)); candidate <= last; candidate++) candidates.add(candidate);
+  async #readForOutbox(call: WriteCall, { kind, keys, isOptional, searches }: OutboxRequest): Promise<OutboxEvent> {
+    const { history, exchanger } = this;
+    const { scope, coreCall } = call;
+    if (kind === "fetch_value") {
+      const { value, valueHash } = getElement(await readItems(exchanger, call, [{ key: getElement(keys, 0), knownVersion: 0 }]), 0);
+      return (outbox) => finishValueFetch(outbox, coreCall, value, valueHash);
     }
-    const { confirmedHolder } = call;
-    const fetchHolder = async (candidate: number) =>
-      confirmedHolder?.write.version === candidate && confirmedHolder.receipt.log === tickReceipt.log
-        ? confirmedHolder
-        : this.history.fetchHolder(call.scope, tickReceipt.head, key, candidate);
-    let prunedVersion = 0;
-    for (const versions = [...candidates].sort((first, second) => second - first); versions.length > 0 && !prunedVersion;) {
-      const batch = versions.splice(0, MAX_RETRY_VERSIONS + 1);
-      const fetched = await Promise.all(batch.map(fetchHolder));
-      for (const [index, holder] of fetched.entries()) {
-        if (!holder) prunedVersion ||= getElement(batch, index);
-        else if (!prunedVersion) holders.unshift(holder);
+    const { holders, isConfirmed, tickReceipt } = await (kind === "read"
+      ? readRecords(exchanger, { ...call, omitsRetries: isOptional }, keys)
+      : this.#readConfirmed(call, keys));
+    if (kind === "inspect" && !isConfirmed) await history.waitUntilSaved(scope, tickReceipt);
+    const savedReceipts: WriteReceipt[] = [];
+    for (const { key, searchedVersions, previousWrites } of searches) {
+      const keyVersion = holders.find(({ write }) => write.key === key)?.write.version ?? 0;
+      for (const batch of splitIntoChunks(
+        searchedVersions.filter((version) => version < keyVersion).reverse(),
+        MAX_CONCURRENT_HOLDER_QUERIES,
+      )) {
+        const fetched = await Promise.all(batch.map((version) => history.fetchHolder(scope, tickReceipt.head, key, version)));
+        for (const holder of fetched) if (holder) holders.unshift(holder);
+        if (fetched.includes(undefined)) break; // The entries of lower versions are older.
       }
+      savedReceipts.push(
+        ...(await history.findSavedInPreviousLog(
+          scope,
+          previousWrites.filter(({ write }) => write.version <= keyVersion),
+        )),
+      );
     }
-    return {
-      holders,
-      mayHoldOtherVersion: (entry) =>
-        getLowest(entry) <= prunedVersion || (mayBeRetried(entry) && version > entry.write.version + MAX_RETRY_VERSIONS + 1),
-      savedIds: await this.history.findSavedInPreviousLog(
-        call.scope,
-        listUnresolved().filter(({ write }) => write.version < version),
-      ),
-      version,
-      prunedVersion,
-      log: this.context.network.log,
-      awaitedId: call.awaitedId,
-    };
+    return (outbox) => finishRead(outbox, coreCall, holders, savedReceipts);
   }
-
-  /** Inspects the key of `write`, and reports whether its registration had changed before. If so, a write that is absent never applies. */
-  async #inspectWrite(call: WriteCall, write: Pick<Write, "key" | "registrationVersion">): Promise<[Inspection, boolean]> {
-    // A confirmed holder decides the write under any registration.
-    const registrationKey = write.registrationVersion > 0 && !call.confirmedHolder ? getRegistrationKey(write.key) : undefined;
-    const registration = registrationKey ? await this.#readConfirmed(call, registrationKey) : undefined;
-    const inspection = await this.#inspectKey(call, write.key);
-    if (registration?.isConfirmed === false) await this.history.waitUntilSaved(call.scope, registration.tickReceipt);
-    return [inspection, (registration?.record?.version ?? 0) > write.registrationVersion];
-  }
-
-  /** Looks for proof of what became of a write, which only a confirmed log gives. `isExhausted` says that no other replica is left to ask. */
-  async #inspectRefusal(call: WriteCall, write: Write, httpStatus: number, isExhausted: boolean): Promise<void> {
-    const { network, options } = this.context;
-    const { log } = network;
-    const [inspection, isRevoked] = await this.#inspectWrite(call, write);
-    const { version } = inspection;
-    const isTooLarge = httpStatus === TOO_LARGE_STATUS;
-    await call.scope.wait(
-      this.outbox.updateKey(write.key, (entries, outcomes) => {
-        recordInspection(entries, outcomes, inspection);
-        const refused = findFirstPending(entries, write);
-        if (!refused) return;
-        const isForEarlierLog = !log.acceptsBinding(write) && log.id === network.log.id;
-        // If the migration has lost the known version, a caller cannot wait for its return.
-        const canRebind = version + 1 === write.version || (refused.isUnconditional && write.operationId === call.awaitedId);
-        if (version > write.version) {
-          if (isExhausted || isTooLarge || isForEarlierLog) supersedePending(entries, outcomes, inspection);
-        } else if (isRevoked) stopSending(entries, refused, "failed");
-        else if (canRebind && isForEarlierLog) rebindWrite(entries, outcomes, refused, log, inspection);
-        else if (blocksOtherSigner(entries, refused, options.signer?.publicKey)) {
-          stopSending(entries, refused, "failed");
-          failEntry(refused, "failed", inspection);
-        } else if (isTooLarge || (httpStatus === NO_SPACE_STATUS && blocksDeletion(entries, refused, options.signer?.publicKey)))
-          stopSending(entries, refused, "withdrawn");
-        else if (version + 1 < write.version && isExhausted && entries.some(({ state }) => state === "queued")) closeGap(entries, version);
-      }),
-    );
-  }
-}
-
-/** Returns the first pending write of `entries`, if it is `write` with the same version. */
-function findFirstPending(entries: OutboxEntry[], write: Write): OutboxEntry | undefined {
-  const first = entries.find(isPending);
-  return first && hashWrite(first.write) === hashWrite(write) ? first : undefined;
 }

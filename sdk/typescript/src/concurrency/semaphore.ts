@@ -12,11 +12,6 @@ export class Semaphore {
     return this.#runningCount === 0;
   }
 
-  /** Whether a task waits. */
-  get hasWaiters(): boolean {
-    return this.#waiters.size > 0;
-  }
-
   /** Runs `task` when there is capacity. Canceling `scope` ends the wait, but not the task. */
   async run<T>(task: () => Promise<T>, scope?: Scope): Promise<T> {
     if (this.#runningCount < this.capacity) this.#runningCount++;
@@ -49,16 +44,6 @@ export class Semaphore {
 /** One mutex for each key that is in use. */
 export class KeyedMutex {
   readonly #mutexes = new Map<string, Semaphore>();
-
-  /** Reports whether a task of `key` runs. */
-  isLocked(key: string): boolean {
-    return this.#mutexes.has(key);
-  }
-
-  /** Reports whether a task of `key` waits. */
-  hasWaiters(key: string): boolean {
-    return this.#mutexes.get(key)?.hasWaiters ?? false;
-  }
 
   /** Is {@link Semaphore.run} among the tasks of `key`. */
   async run<T>(key: string, task: () => Promise<T>, scope: Scope): Promise<T> {

@@ -29,6 +29,7 @@ const DescriptorFields = struct({
 });
 /** The format version of a descriptor with a write nonce. */
 const BOUND_DESCRIPTOR_VERSION = 2;
+const WRITE_NONCE_BITS = 48;
 
 /** Everything that the validity of a log depends on. */
 export const LogDescriptor: Codec<Infer<typeof DescriptorFields> & { writeNonce?: number }> = {
@@ -93,7 +94,8 @@ export class Log {
   /** Throws unless the server has signed `head` as a proposal or as a checkpoint. A proposal is no view. */
   async verifyProposal(head: Checkpoint): Promise<void> {
     const statement = buildStatement("log-proposal", this.id, encode(TreeHead, head));
-    const isProposal = head.size > 0 && head.size <= MAX_TREE_SIZE && (await verifySignature(this.descriptor.serverKey, statement, head.signature));
+    const isProposal =
+      head.size > 0 && head.size <= MAX_TREE_SIZE && (await verifySignature(this.descriptor.serverKey, statement, head.signature));
     if (!isProposal) await this.verifyCheckpoint(head);
   }
 
@@ -102,10 +104,16 @@ export class Log {
     return buildStatement("write", this.directoryId, encode(UnsignedWrite, write));
   }
 
-  /** Returns `write`, without a valid signature, for the entries of this log. A write of an earlier log passes its `originGeneration`. */
-  bindWrite<T extends UnsignedWrite>(write: T, originGeneration = this.descriptor.generation): T {
-    const nonce = this.descriptor.writeNonce;
-    return { ...write, binding: nonce ? { nonce, originGeneration } : undefined };
+  /** Returns the binding of a new write. */
+  getBinding(): Binding | undefined {
+    const { writeNonce, generation } = this.descriptor;
+    return writeNonce ? { nonce: writeNonce, originGeneration: generation } : undefined;
+  }
+
+  /** Reports whether the owner states that the log starts with every confirmed write of that earlier `generation`. The high bits of its nonce count those logs. */
+  keepsConfirmedWrites(generation: number): boolean {
+    const distance = this.descriptor.generation - generation;
+    return distance > 0 && distance * 2 ** WRITE_NONCE_BITS < (this.descriptor.writeNonce ?? 0);
   }
 
   /** Reports whether `write` is for the entries of this log. */

@@ -11,8 +11,8 @@ import type { Changes, Store } from "./store.js";
 /** Holds the latest revision. The keys from 1 on are the claims. */
 const REVISION_KEY = 0;
 const REVISIONS_PER_CLEANUP = 64;
-/** Earlier releases open version 1. The upgrade excludes their tabs, which make no claims or cannot read the outbox. */
-const DATABASE_VERSION = 2;
+/** Earlier releases open version 1 or 2. The upgrade excludes their tabs, which make no claims or cannot read the outbox. */
+const DATABASE_VERSION = 3;
 const OPEN_TIMEOUT_MS = 10_000;
 /** After this, the holder of the priority lock counts as frozen. */
 const PRIORITY_TIMEOUT_MS = 2000;

@@ -1,0 +1,121 @@
+// The pure core of a client's writes, a port of the Go package internal/client/outbox with the same files. docs/protocol.md specifies
+// its rules, and test/outbox-traces.test.ts replays that package's traces. An event is a function that runs inside handleEvent.
+// It only records facts in the writes of a key. settleQueues then derives their versions and states.
+import type { Hex } from "../../protocol/bytes.js";
+import type { Binding, Write } from "../../protocol/write.js";
+import type { OutboxCall } from "./call.js";
+import { type Backoff, type KeyQueue, settleQueues } from "./queue.js";
+import type { OwnWrite } from "./record.js";
+import { VersionCache } from "./versions.js";
+
+/** Every bound and delay of an outbox. */
+export interface Limits {
+  /** Bounds the writes that no consistent epoch covers. */
+  maxByteCount: number;
+  /** Bounds the failed, superseded and withdrawn writes that are kept for listing. */
+  maxFinishedWrites: number;
+  /** Bounds the outcomes that are kept after their writes have left the outbox. */
+  maxArchivedWrites: number;
+  maxKnownVersions: number;
+  /** The age up to which a known version lets a write be signed and stored without a read. */
+  versionLifetimeMs: number;
+  /** The age from which a call reads the version again before it sends that write. Pruning or a migration may have removed the entry that would prove a conflict. */
+  maxSentVersionAgeMs: number;
+  maxRequestWrites: number;
+  /** Bounds how many of a write's `copyVersions` one inspection searches. */
+  maxSearchedVersions: number;
+  /** The size below which a request is not split after a timeout or an outage. */
+  minSplitBytes: number;
+  /** The number of replicas that may refuse a write before the client backs off. */
+  maxRefusals: number;
+  minResendDelayMs: number;
+  maxResendDelayMs: number;
+}
+
+/** Configures an outbox. */
+export interface OutboxConfig extends Limits {
+  /** The latest log that the client knows, and the binding of a new write for it. */
+  logId: Hex;
+  logBinding: Binding | undefined;
+  /** Is undefined if the outbox only resends stored writes. */
+  signerKey: Hex | undefined;
+  /** The value hash of a registration that names the signer. */
+  signerHash: Hex | undefined;
+  isOwner: boolean;
+  /** Returns the signature of `write` by `signerKey`. */
+  getSignature: (write: Write) => Hex;
+  /** Archives every saved write, because another client of the store may not have seen it. */
+  archivesAll: boolean;
+}
+
+/** Holds a client's writes until a consistent epoch covers them. */
+export interface Outbox extends OutboxConfig {
+  /** The time of the current event, in milliseconds on a monotonic clock. */
+  now: number;
+  /** Ascending by sequence number. */
+  listedWrites: OwnWrite[];
+  /** The finished subset of `listedWrites`, and the writes that have left it. Both are in the order of eviction. */
+  finishedWrites: Set<OwnWrite>;
+  archivedWrites: Set<OwnWrite>;
+  /** Every write whose receipt is not confirmed, and perhaps others. */
+  unconfirmedWrites: Set<OwnWrite>;
+  writesById: Map<Hex, OwnWrite>;
+  byteCount: number;
+  nextSequence: number;
+  /** The driver adds a call before its first event, and deletes it after its last. */
+  runningCalls: Set<OutboxCall>;
+  /** Says that a background call must be polled. The driver clears it. */
+  isBackgroundWoken: boolean;
+  /** The keys with an unresolved write, a waiting task or a running request. */
+  queues: Map<string, KeyQueue>;
+  /** What is left of the current round of resending. */
+  resendOrder: KeyQueue[];
+  searchBackoff: Backoff;
+  keyVersions: VersionCache;
+  /** Has only the registrations that name the signer. */
+  registrations: VersionCache;
+  /** The fields that objects had at the latest savepoint. */
+  savedFields: Map<object, Record<string, unknown>>;
+  /** These three belong to the latest event. */
+  unsettledQueues: Set<KeyQueue>;
+  /** The writes to store, or to delete if `writesById` lacks them. */
+  dirtyWrites: Set<OwnWrite>;
+  /** A copy of a write for each change of its state or version, in order. */
+  stateChanges: OwnWrite[];
+}
+
+/** Returns an empty outbox. */
+export function createOutbox(config: OutboxConfig): Outbox {
+  return {
+    ...config,
+    now: 0,
+    listedWrites: [],
+    finishedWrites: new Set(),
+    archivedWrites: new Set(),
+    unconfirmedWrites: new Set(),
+    writesById: new Map(),
+    byteCount: 0,
+    nextSequence: 0,
+    runningCalls: new Set(),
+    isBackgroundWoken: false,
+    queues: new Map(),
+    resendOrder: [],
+    searchBackoff: { retryAt: 0, retryDelayMs: 0 },
+    keyVersions: new VersionCache(config.maxKnownVersions),
+    registrations: new VersionCache(config.maxKnownVersions),
+    savedFields: new Map(),
+    unsettledQueues: new Set(),
+    dirtyWrites: new Set(),
+    stateChanges: [],
+  };
+}
+
+/** Applies `event` at the time `now`, and returns its result. */
+export function handleEvent<T>(outbox: Outbox, now: number, event: (outbox: Outbox) => T): T {
+  outbox.now = now;
+  outbox.dirtyWrites = new Set();
+  outbox.stateChanges = [];
+  const result = event(outbox);
+  settleQueues(outbox);
+  return result;
+}

@@ -1,0 +1,206 @@
+import { hasCode } from "../../errors.js";
+import { completeWrite, detachWrite, type OutboxCall, type Task } from "./call.js";
+import { createConditionError } from "./errors.js";
+import type { Outbox } from "./outbox.js";
+import { insertBySequence, isSigned, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
+import { evictFinished, removeWrite, setState } from "./table.js";
+
+/** When the next attempt may start, and the delay after that one. */
+export interface Backoff {
+  retryAt: number;
+  retryDelayMs: number;
+}
+
+/** What the failures of a key's first pending write have left. */
+interface RetryState extends Backoff {
+  /** The latest replicas that refused the write. */
+  refusedBy: readonly string[];
+  /** Omits the refusals that may end by themselves. */
+  permanentRefusalCount: number;
+  /** Bounds a request that carries the write together with any other. */
+  maxRequestBytes: number;
+}
+
+/** The unresolved writes of one key. */
+export interface KeyQueue extends RetryState {
+  key: string;
+  /** Both are ascending by sequence number. Only the first pending write is ever sent. */
+  pendingWrites: OwnWrite[];
+  stoppedWrites: OwnWrite[];
+  /** These follow the pending writes, and are not signed yet. */
+  waitingTasks: Task[];
+  /** The calls that have an open task of the key, and repeat a failed confirmation. */
+  retryingCalls: Set<OutboxCall>;
+  /** A lower bound of the key's version. */
+  version: number;
+  /** Says that `version` is probably the current one. */
+  isVersionRecent?: boolean;
+  /** Says that a request sends or inspects the first pending write. */
+  isBusy?: boolean;
+}
+
+const INITIAL_RETRY_STATE: RetryState = { refusedBy: [], permanentRefusalCount: 0, maxRequestBytes: Infinity, retryAt: 0, retryDelayMs: 0 };
+
+/** Forgets the failures of the first pending write. */
+export function resetRetries(queue: KeyQueue): void {
+  Object.assign(queue, INITIAL_RETRY_STATE);
+}
+
+/** Lets the first retry start at once, and doubles the delay of each later one. */
+export function postponeRetry(outbox: Outbox, backoff: Backoff): void {
+  backoff.retryAt = outbox.now + backoff.retryDelayMs;
+  backoff.retryDelayMs = Math.min(Math.max(2 * backoff.retryDelayMs, outbox.minResendDelayMs), outbox.maxResendDelayMs);
+}
+
+/** Returns the queue of `key`, which is settled before the event ends. */
+export function changeQueue(outbox: Outbox, key: string): KeyQueue {
+  const queue = outbox.queues.get(key) ?? {
+    ...INITIAL_RETRY_STATE,
+    key,
+    pendingWrites: [],
+    stoppedWrites: [],
+    waitingTasks: [],
+    retryingCalls: new Set(),
+    version: 0,
+  };
+  outbox.queues.set(key, queue);
+  outbox.unsettledQueues.add(queue);
+  return queue;
+}
+
+/** Adds a write to `queue` if it is unresolved. */
+export function enqueueWrite(queue: KeyQueue, added: OwnWrite): void {
+  if (added.isStopped) insertBySequence(queue.stoppedWrites, added);
+  else if (added.state === "pending") insertBySequence(queue.pendingWrites, added);
+}
+
+/** Takes a write out of `queue`. */
+export function dequeueWrite(queue: KeyQueue, removed: OwnWrite): void {
+  if (queue.pendingWrites[0] === removed) resetRetries(queue);
+  queue.pendingWrites = omitElement(queue.pendingWrites, removed);
+  queue.stoppedWrites = omitElement(queue.stoppedWrites, removed);
+}
+
+/** Returns the stopped and then the pending writes. */
+export function listUnresolved(queue: KeyQueue): OwnWrite[] {
+  return [...queue.stoppedWrites, ...queue.pendingWrites];
+}
+
+/** Returns the key's version once all its pending writes have applied. */
+export function getBaseVersion(queue: KeyQueue): number {
+  return Math.max(queue.version, queue.pendingWrites.at(-1)?.write.version ?? 0);
+}
+
+/** Returns the `knownVersion` that the version of `next` and the pending writes before it imply. */
+export function inferKnownVersion(queue: KeyQueue, next: OwnWrite): number {
+  const previous = queue.pendingWrites.findLast(({ sequence }) => sequence < next.sequence);
+  return previous?.write.version === next.write.version - 1 ? previous.knownVersion : next.write.version - 1;
+}
+
+/** Reports whether no call is sending the first pending write or waiting for it. */
+export function needsResend({ pendingWrites: [first], isBusy }: KeyQueue): boolean {
+  return first !== undefined && !first.waitingTask && !isBusy;
+}
+
+/** Reports whether only the holders of its `copyVersions` keep a stopped write from its outcome. */
+export function needsSearch(queue: KeyQueue): boolean {
+  return queue.stoppedWrites.some((stopped) => stopped.isQueued);
+}
+
+/** Reports whether another write may be signed. An earlier call may need a new version after a conflict, and must not overtake it then. */
+export function acceptsWrite(queue: KeyQueue): boolean {
+  return !queue.pendingWrites.at(-1)?.waitingTask;
+}
+
+/** Ends the sending of a pending write for good. */
+export function stopWrite(outbox: Outbox, stopped: OwnWrite, problem: unknown): void {
+  const queue = changeQueue(outbox, stopped.write.key);
+  dequeueWrite(queue, stopped);
+  stopped.isStopped = true;
+  stopped.problem = problem;
+  stopped.isRefused = false;
+  outbox.dirtyWrites.add(stopped);
+  enqueueWrite(queue, stopped);
+}
+
+/** Has {@link assignVersions} sign a pending write again, above `knownVersion`. No server must be able to apply its present signature. */
+export function reopenWrite(outbox: Outbox, reopened: OwnWrite, knownVersion: number, binding = outbox.logBinding): void {
+  const queue = changeQueue(outbox, reopened.write.key);
+  if (queue.pendingWrites[0] === reopened) resetRetries(queue);
+  reopened.knownVersion = knownVersion;
+  reopened.write = { ...reopened.write, version: 0, binding };
+  reopened.isQueued = true;
+  reopened.isRefused = false;
+}
+
+/** Derives the versions and states of the changed keys' writes from their facts, and wakes the calls that can advance them. */
+export function settleQueues(outbox: Outbox): void {
+  for (const queue of outbox.unsettledQueues) {
+    assignVersions(outbox, queue);
+    for (const stopped of queue.stoppedWrites) settleStopped(outbox, queue, stopped);
+    const [nextTask] = queue.waitingTasks;
+    for (const { waitingTask } of queue.pendingWrites) if (waitingTask) waitingTask.parentCall.isWoken = true;
+    if (nextTask && acceptsWrite(queue)) nextTask.parentCall.isWoken = true;
+    outbox.isBackgroundWoken ||= needsResend(queue) || needsSearch(queue);
+    if (listUnresolved(queue).length === 0 && !nextTask && !queue.isBusy) outbox.queues.delete(queue.key);
+    outbox.unsettledQueues.delete(queue);
+    evictFinished(outbox);
+  }
+}
+
+/**
+ * Gives each queued write the version after its known one and the previous pending write's. A higher one would
+ * let a server keep the write and apply it later. A conditional write whose version would change is stopped instead.
+ */
+export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
+  let previousVersion = 0;
+  for (const next of queue.pendingWrites) {
+    const version = Math.max(previousVersion, next.knownVersion) + 1;
+    if (next.isQueued && version !== next.write.version) {
+      if (!next.isUnconditional && next.write.version > 0) {
+        stopWrite(outbox, next, createConditionError({ key: queue.key, version: version - 1 }, next.write.version - 1));
+        continue;
+      }
+      next.write = { ...next.write, version, signature: NO_SIGNATURE };
+      next.isConfirmed = false;
+      next.previousReceipt = undefined;
+      signIfPossible(outbox, next);
+      setState(outbox, next, "pending");
+    }
+    previousVersion = Math.max(previousVersion, next.write.version);
+  }
+}
+
+/** Gives a stopped write its outcome once no signature of it can apply, and none may have applied unnoticed. */
+function settleStopped(outbox: Outbox, queue: KeyQueue, stopped: OwnWrite): void {
+  const { problem, waitingTask } = stopped;
+  if (stopped.isQueued && !stopped.copyVersions) {
+    setState(outbox, stopped, stopped.hasMissingHolder ? "superseded" : "failed", problem);
+    (stopped.hasMissingHolder ? detachWrite : completeWrite)(outbox, stopped, problem);
+    stopped.isStopped = false;
+    dequeueWrite(queue, stopped);
+  } else if (stopped.state !== "withdrawn" && (!stopped.isQueued || hasCode(problem, "withdrawn"))) {
+    stopped.isDetached = true;
+    setState(outbox, stopped, "withdrawn", problem);
+    abortSend(stopped);
+    completeWrite(outbox, stopped, problem);
+  } else return;
+  // A failed write is not listed if its caller has the problem.
+  if (stopped.state === "failed" && waitingTask) removeWrite(outbox, stopped, true);
+  else outbox.finishedWrites.add(stopped);
+}
+
+/** Ends the request that has a write which must no longer be sent. */
+export function abortSend({ runningSend }: OwnWrite): void {
+  if (runningSend) runningSend.isAborted = true;
+}
+
+/** Reports whether the outbox has the signing key of `pending`. Several signing keys may share one store. */
+export function canSign(outbox: Outbox, pending: OwnWrite): boolean {
+  return outbox.signerKey === pending.write.signer;
+}
+
+/** Signs `pending` if it lacks a signature that this outbox can make. */
+export function signIfPossible(outbox: Outbox, pending: OwnWrite): void {
+  if (!isSigned(pending) && canSign(outbox, pending)) pending.write = { ...pending.write, signature: outbox.getSignature(pending.write) };
+}

@@ -1,0 +1,134 @@
+import { hashWrite, type Write } from "../../protocol/write.js";
+import type { WriteReceipt, WriteState, WriteStatus } from "../results.js";
+import type { Task } from "./call.js";
+import type { OutboxRequest } from "./request.js";
+
+/** Marks a queued write whose version has changed, until a client with its signer signs it. */
+export const NO_SIGNATURE = "00".repeat(64);
+/** What a write costs besides its key and value. */
+export const RECORD_OVERHEAD_BYTES = 512;
+
+/** The first and the last of some consecutive versions. */
+export type VersionRange = readonly [number, number];
+
+/** What is stored of a write, besides its value. */
+export interface WriteRecord {
+  /** Numbers the writes of a store in the order in which they were first signed. */
+  sequence: number;
+  write: Readonly<Write>;
+  valueByteCount: number;
+  state: WriteState;
+  /** The highest version that the write may replace. Every version between it and that of `write` must be the client's own. */
+  knownVersion: number;
+  receipt?: WriteReceipt;
+  /** The receipt of `write` in an earlier log, until the write has another receipt or signature. */
+  previousReceipt?: WriteReceipt;
+  /** The versions with which the original of a copied store may have sent the write, and whose holders are not known yet. */
+  copyVersions?: VersionRange;
+  /** No server can apply the present signature: this store never sent it, or it is proven invalid. */
+  isQueued?: boolean;
+  /** The write may be signed again with another version. */
+  isUnconditional?: boolean;
+  /** The checkpoint of the receipt was confirmed. A write keeps this while it is pending in a successor log. */
+  isConfirmed?: boolean;
+  /** The write only takes the version of a canceled one. */
+  isReplacement?: boolean;
+  /** The write was pending when its call ended. */
+  isDetached?: boolean;
+  /** The write has left the outbox, and is kept without its value. */
+  isArchived?: boolean;
+  /** An unconditional write was loaded from a store that lacks the end of its call. */
+  mayBeRetried?: boolean;
+  /** The write has no outcome yet, and is never sent or signed again. */
+  isStopped?: boolean;
+  /** No node retains the entry of a version that the write may hold. */
+  hasMissingHolder?: boolean;
+  /** The write was canceled, so a call in another client of the store must not repeat its mutation. */
+  isCanceled?: boolean;
+  /** Another client of the store has failed the write, and its call has repeated the mutation. */
+  isRepeated?: boolean;
+}
+
+/** A write in the outbox. */
+export interface OwnWrite extends WriteRecord {
+  /** Why the write is finished or still pending. */
+  problem?: unknown;
+  /** Says that `problem` is a refusal that no inspection has examined yet. */
+  isRefused?: boolean;
+  /** Says that another client of the store has obtained the receipt. */
+  isSentElsewhere?: boolean;
+  /** Is set while a call waits for the write. */
+  waitingTask?: Task;
+  /** The value of a new write, until the driver has stored it. */
+  unstoredValue?: Uint8Array;
+  /** The running request that has the write. */
+  runningSend?: OutboxRequest;
+}
+
+/** Returns the bytes that a write takes in the outbox. */
+export function computeCost({ write, valueByteCount }: WriteRecord): number {
+  return RECORD_OVERHEAD_BYTES + write.key.length + valueByteCount;
+}
+
+/** Returns the total cost of `records`. */
+export function sumCosts(records: Iterable<WriteRecord>): number {
+  return [...records].reduce((sum, record) => sum + computeCost(record), 0);
+}
+
+/** Reports whether the write has no receipt and is no longer sent. */
+export function isFinished({ state }: WriteRecord): boolean {
+  return state === "failed" || state === "superseded" || state === "withdrawn";
+}
+
+/** Reports whether the write is in the pending list of its queue. */
+export function isActive({ state, isStopped }: WriteRecord): boolean {
+  return state === "pending" && !isStopped;
+}
+
+/** Reports whether the write has no outcome yet. */
+export function isUnresolved({ state }: WriteRecord): boolean {
+  return state === "pending" || state === "withdrawn";
+}
+
+/** Reports whether the write has a signature for its present fields. */
+export function isSigned({ write }: WriteRecord): boolean {
+  return write.signature !== NO_SIGNATURE;
+}
+
+/** Compares all fields. */
+export function isSameWrite(first: Write, second: Write): boolean {
+  return first === second || hashWrite(first) === hashWrite(second);
+}
+
+/** Compares all fields. The root of a head determines its size. */
+export function isSameReceipt(first: WriteReceipt | undefined, second: WriteReceipt): boolean {
+  return (
+    first?.log === second.log && first.head.root === second.head.root && first.index === second.index && first.leafHash === second.leafHash
+  );
+}
+
+/** Removes `version` and all lower ones from the `copyVersions` of `record`. */
+export function removeCopyVersions(record: WriteRecord, version: number): void {
+  const [first, last] = record.copyVersions ?? [0, 0];
+  record.copyVersions = version < last ? [Math.max(first, version + 1), last] : undefined;
+}
+
+/** Orders writes from the oldest. */
+export function compareSequences(first: WriteRecord | undefined, second: WriteRecord | undefined): number {
+  return (first?.sequence ?? 0) - (second?.sequence ?? 0);
+}
+
+/** Keeps `writes` ascending by sequence number. */
+export function insertBySequence(writes: OwnWrite[], added: OwnWrite): void {
+  writes.splice(writes.findLastIndex(({ sequence }) => sequence < added.sequence) + 1, 0, added);
+}
+
+/** Returns `elements` without `removed`. */
+export function omitElement<T>(elements: T[], removed: T): T[] {
+  return elements.filter((element) => element !== removed);
+}
+
+/** Returns the application's view of a write. */
+export function getStatus({ write: { key, version, valueHash, operationId }, state, receipt, isConfirmed }: WriteRecord): WriteStatus {
+  return { key, version, state, valueHash, operationId, receipt, confirmed: state === "saved" || (state === "receipted" && !!isConfirmed) };
+}
