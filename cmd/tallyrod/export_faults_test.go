@@ -22,7 +22,7 @@ import (
 func TestLongSavedStateOutlivesTheAudit(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	c := startOwnerCluster(t, time.Second)
+	c := startClusterWithSettings(t, deployment.Settings{Retention: time.Second, SignsUnconfirmed: true})
 	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationWait})
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("saved")})
 	c.waitUntilConsistent(writer, 0)

@@ -62,7 +62,7 @@ func TestLongProofSucceedsOnceItsAttestationIsDelivered(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
-	_, nodes := d.startDevnet(smallDevnetFlags)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --signs-unconfirmed")
 	d.runWithCode(0, "value", "put demo/key --wait saved")
 	signalNodes := func(signal syscall.Signal) {
 		signalAggregators(nodes, 2, signal)
@@ -92,7 +92,7 @@ func TestLongWriteStatusNeedsAConfirmationByDefault(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
-	_, nodes := d.startDevnet(smallDevnetFlags)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --signs-unconfirmed")
 	d.runWithCode(0, "value", "put demo/key --wait saved")
 	signalAggregators(nodes, 2, syscall.SIGSTOP)
 	defer signalAggregators(nodes, 2, syscall.SIGCONT)

@@ -37,7 +37,7 @@ func (c *ownerCluster) loseWrites(commands ...string) {
 func TestLongOutboxesAfterALossyMigration(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	c := startOwnerCluster(t, 0)
+	c := startClusterWithSettings(t, deployment.Settings{SignsUnconfirmed: true})
 	idle := c.openClient("client.yaml", client.Options{})
 	kept, err := idle.Put(c.Context(), "demo/deleted", []byte("kept"))
 	c.expectNoError(err)
