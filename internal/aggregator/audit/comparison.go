@@ -89,6 +89,12 @@ func (c *Core) compareReceipt(served *protocol.Observation) *comparison {
 		return compared
 	}
 	current, err := c.config.Log.ObserveState(served.Key)
+	if errors.Is(err, ErrLookupPending) {
+		// A conflicting view suspends cosigning, so no checkpoint may follow. The write that the read missed needs none.
+		if next := c.observeWrite(compared, record.GetVersion()+1); next != nil {
+			current, err = next, nil
+		}
+	}
 	if compared.isLookupPending = errors.Is(err, ErrLookupPending); compared.isLookupPending || !c.checkLogError(err) {
 		return compared
 	}
