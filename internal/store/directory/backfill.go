@@ -217,9 +217,9 @@ func (s *Store) addHistoryEntries(current *dataset, page *HistoryPage, begin, en
 			if err != nil || entry.Write == nil {
 				return corruptf("entry %d has a blob but no write", end)
 			}
-			if blob, location, err := s.loadUnsharedBlob(entry.Write.ValueHash); err != nil {
+			if blob, _, err := s.loadUnsharedBlob(entry.Write.ValueHash); err != nil {
 				return err
-			} else if location == "" {
+			} else if blob != nil {
 				page.blobs = append(page.blobs, blob)
 			}
 		}

@@ -171,7 +171,7 @@ func (n *Snapshot) Export(destination io.Writer, audit *Audit) error {
 	return errors.Join(writeFrame(output, frameChecksum, nil, checksum.Sum(nil)), output.Flush())
 }
 
-// exportBlob writes the blob of reference, unless that is superseded and its entry is before tailBegin.
+// exportBlob writes the blob of reference, unless that is missing, or is superseded and has its entry before tailBegin.
 func (n *Snapshot) exportBlob(output *bufio.Writer, reference blobReference, encodedLinks []byte, tailBegin uint64) (isExported bool, err error) {
 	var position links
 	var record storedRecord
@@ -193,6 +193,8 @@ func (n *Snapshot) exportBlob(output *bufio.Writer, reference blobReference, enc
 		return false, err
 	} else if location != "" {
 		return true, writeFrame(output, frameShared, nil, []byte(location))
+	} else if blob == nil {
+		return false, nil
 	}
 	return true, writeFrame(output, frameBlob, nil, blob)
 }

@@ -67,6 +67,7 @@ func (s *Store) loadHeldValue(blobs values.BlobStore, write *protocol.Write, sto
 }
 
 // loadUnsharedBlob returns a checked blob for another replica, or else the location of the shared storage that has it.
+// It returns neither for a missing or damaged blob, which the other replica's verification finds and fetches elsewhere.
 func (s *Store) loadUnsharedBlob(hash protocol.Hash) (blob []byte, location string, err error) {
 	if shared, isShared := s.blobs.(values.SharedBlobStore); isShared {
 		if _, err := shared.GetLocal(hash); errors.Is(err, fs.ErrNotExist) {
@@ -74,6 +75,10 @@ func (s *Store) loadUnsharedBlob(hash protocol.Hash) (blob []byte, location stri
 		}
 	}
 	blob, err = loadValue(s.blobs, &protocol.Write{ValueHash: hash}, storedValue{length: protocol.MaxValueBytes})
+	if errors.As(err, new(*DamagedBlobError)) {
+		s.inventory.AddSuspect(hash)
+		return nil, "", nil
+	}
 	return blob, "", err
 }
 
