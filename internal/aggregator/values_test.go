@@ -20,7 +20,7 @@ func TestWriteWithWithheldValueIsNeitherCosignedNorSaved(t *testing.T) {
 		if status.Replayed.Size >= view.Size || status.Progress.Saved.Size >= view.Size {
 			t.Fatalf("size %d is replayed and size %d is saved; expected less than size %d, whose value is withheld", status.Replayed.Size, status.Progress.Saved.Size, view.Size)
 		}
-		return status.Overdue != 0
+		return status.Overdue == protocol.ReasonCommitmentMissing || status.Overdue == protocol.ReasonViewUnresolved // No member relays a commitment that it cannot replay.
 	})
 	c.server.modes[0].Store(int32(modeServing))
 	c.waitUntil("the saved write", func() bool { return c.getStatus(0).Progress.Saved.Size >= view.Size })

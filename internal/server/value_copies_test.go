@@ -33,17 +33,18 @@ func TestReturningVoterCompletesAMajorityWithoutAMissedValue(t *testing.T) {
 	client.requireValue(stopped, "key", value)
 }
 
-// failingFetchFilter fails the requests for a value for at least 4 s, and counts those for a snapshot.
+// failingFetchFilter fails the requests for a value for at least 4 s and until isReported, and counts those for a snapshot.
 type failingFetchFilter struct {
 	node.TrafficFilter
 	firstFetchTime *atomic.Pointer[time.Time]
 	snapshotCount  *atomic.Int32
+	isReported     *atomic.Bool
 }
 
 func (f failingFetchFilter) FilterOutbound(key protocol.PublicKey, route string) error {
 	switch route {
 	case routeFetchValue:
-		if f.firstFetchTime.CompareAndSwap(nil, new(time.Now())); time.Since(*f.firstFetchTime.Load()) < 4*time.Second {
+		if f.firstFetchTime.CompareAndSwap(nil, new(time.Now())); time.Since(*f.firstFetchTime.Load()) < 4*time.Second || !f.isReported.Load() {
 			return errors.New("injected connection failure")
 		}
 	case cluster.RouteSnapshot:
@@ -74,11 +75,13 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	key := c.restoreDiskWithoutValue(restored)
 	var firstFetchTime atomic.Pointer[time.Time]
 	var snapshotCount atomic.Int32
+	var isReported atomic.Bool
 	restored.config.SetTrafficFilter(func(n *node.Node) node.TrafficFilter {
-		return failingFetchFilter{netfault.NewFilter(n), &firstFetchTime, &snapshotCount}
+		return failingFetchFilter{netfault.NewFilter(n), &firstFetchTime, &snapshotCount, &isReported}
 	})
 	c.start(restored)
 	waitUntil(t, "the replica reports lacks_values during a fetch", func() bool { return firstFetchTime.Load() != nil && c.getStatus(restored).LacksValues })
+	isReported.Store(true)
 	c.waitUntilServing(restored)
 	client.requireValue(restored, key, makeLargeValue(key))
 	if count := snapshotCount.Load(); count > 0 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -186,4 +189,41 @@ func TestListingKeepsTheValuesOfUnchangedRecords(t *testing.T) {
 		}
 		return p.answerRequest(ctx, request)
 	}).startRun().waitForCopy()
+}
+
+func TestFailedSourceIsNotAskedForEveryValue(t *testing.T) {
+	t.Parallel()
+	const valueCount = 10
+	p := newProvider(t)
+	for index := range valueCount {
+		p.appendBatch(p.makeWrite(fmt.Sprint("key", index), 40_000))
+	}
+	h := p.startHolder(p.answerRequest)
+	h.waitForCopy()
+	disk := h.simulatePowerLoss()
+	testutil.RequireNoError(t, disk.RemoveAll("log/blobs"))
+	synctest.Test(t, func(t *testing.T) {
+		store, err := directory.Open(directory.Options{Path: "log", FileSystem: disk, Log: p.log, MayLackValues: true})
+		testutil.RequireNoError(t, err)
+		var failureCount atomic.Int64
+		fetchOneValue := func(endpoint protocol.Endpoint, source Source) values.FetchFunction {
+			return func(missing *values.Missing) ([]protocol.Bytes, error) {
+				if endpoint.URL == "source0" {
+					failureCount.Add(1)
+					return source.FetchValues(missing)
+				}
+				value, err := p.store.GetBlobs().Get(missing.ValueHash)
+				return []protocol.Bytes{value}, err
+			}
+		}
+		network := newNetwork(func(context.Context, wire.Message) (wire.Message, error) { return nil, errDown }, p.answerRequest)
+		stop := testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error {
+			return network.RunRepairs(ctx, &values.Repairer{Store: store, Logger: network.Logger}, fetchOneValue)
+		})
+		testutil.WaitUntil(t, testTimeout, "the repair", func() bool { return store.GetInventory().IsVerified() && store.GetInventory().IsEmpty() })
+		if stop(); failureCount.Load() != 1 {
+			t.Errorf("the failed source was asked for %d of %d values; expected 1", failureCount.Load(), valueCount)
+		}
+		testutil.RequireNoError(t, store.Close())
+	})
 }
