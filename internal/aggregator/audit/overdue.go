@@ -148,9 +148,14 @@ func (c *Core) hasVerdictInputs(epoch uint64) bool {
 
 // holdsCommitment reports whether the server has provided the entries and values up to neededSize, and a commitment for epoch that covers them.
 func (c *Core) holdsCommitment(epoch, neededSize uint64) bool {
+	return c.holdsCommittedEntries(epoch, neededSize) && c.getProvidedSize() >= neededSize
+}
+
+// holdsCommittedEntries is holdsCommitment without the values.
+func (c *Core) holdsCommittedEntries(epoch, neededSize uint64) bool {
 	size, hasCommitment := c.findCommitmentWithin(c.log.Size).Size, c.tip.HasCommitmentFor(epoch)
 	if replayed := c.relay.replayed; replayed != nil && c.tip.NeedsCommitment(replayed) {
 		size, hasCommitment = replayed.Checkpoint.Size, hasCommitment || replayed.Epoch >= epoch
 	}
-	return hasCommitment && min(size, c.getProvidedSize()) >= neededSize
+	return hasCommitment && size >= neededSize
 }

@@ -97,15 +97,21 @@ func (c *Core) recordOverdue(epoch uint64, omitted omission) {
 	if omitted.neededSize == 0 && omitted.unaccounted != nil {
 		size = max(size, omitted.unaccounted.Size)
 	}
-	if (epoch > state.overdueEpoch || size > state.overdueSize) && !c.holdsCommitment(epoch, size) {
+	if (epoch > state.overdueEpoch || size > state.overdueSize) && !c.isOverdueSettled(epoch, size) {
 		state.overdueEpoch, state.overdueSize = max(epoch, state.overdueEpoch), max(size, state.overdueSize)
 		c.putSuspension()
 	}
 }
 
+// isOverdueSettled ignores the values while a saved one is missing. If every node has lost it,
+// only another write of its key ends that, which needs cosignatures. lacksValues covers the unsaved ones.
+func (c *Core) isOverdueSettled(epoch, neededSize uint64) bool {
+	return c.holdsCommitment(epoch, neededSize) || (c.log.ValuesSize < c.final.Progress.Saved.Size && c.holdsCommittedEntries(epoch, neededSize))
+}
+
 func (c *Core) isStillOverdue() bool {
 	state := &c.suspension
-	if state.overdueSize > 0 && c.holdsCommitment(state.overdueEpoch, state.overdueSize) {
+	if state.overdueSize > 0 && c.isOverdueSettled(state.overdueEpoch, state.overdueSize) {
 		state.overdueEpoch, state.overdueSize = 0, 0
 		c.putSuspension()
 	}

@@ -71,7 +71,8 @@ func TestCosigningResumesWhileValuesArrive(t *testing.T) {
 	c := newCluster(t, 0)
 	c.isPostingStopped, c.isCommitmentHidden = true, true
 	m := c.members[0]
-	m.log.valuesSize = 1
+	m.log.valuesSize = c.server.Size()
+	c.attestView(writeKey(c.server, "key", "unsaved"), 0, 1, 2)
 	c.finishEpoch(1)
 	c.isPostingStopped, c.isCommitmentHidden = false, false
 	for _, expected := range []audit.Suspension{audit.SuspensionOverdue, ""} {
