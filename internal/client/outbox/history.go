@@ -124,7 +124,7 @@ func (q *keyQueue) followWrite(own *write, version uint64, isConfirmed bool) {
 // recordMissingVersion takes the fact that an unknown write holds version. That may be any write which was sent with it.
 func (o *Outbox) recordMissingVersion(queue *keyQueue, version uint64, includesPending bool) {
 	for _, own := range queue.listUnresolved() {
-		if own.Write.Version == version && !own.IsQueued && (includesPending || own.IsStopped) {
+		if (own.Write.Version == version || o.mayHaveMovedDown(own, version)) && !own.IsQueued && (includesPending || own.IsStopped) {
 			own.IsQueued, own.HasMissingHolder = true, true
 		}
 	}

@@ -78,13 +78,21 @@ func (m *model) serveRead(call *modelCall, request *outbox.Request) {
 		case request.Kind == outbox.FetchValue:
 			m.handle(outbox.ValueFetched{Call: call.id, Value: []byte("copy"), ValueHash: finished.Holders[0].Write.ValueHash})
 		default:
-			// The search for another write can also cause the retry of one whose caller still waits.
-			for listed := range m.ListWrites() {
-				if listed.State == outbox.Pending && !listed.IsDetached {
-					m.findOperation(listed.Write.OperationID).lastVersion = m.getVersion(listed.Write.Key)
+			m.recordOverlappingHolders(finished.Holders)
+			m.handle(finished)
+		}
+	}
+}
+
+// recordOverlappingHolders lets each running call replace the holders of a response, also if another call made the request.
+func (m *model) recordOverlappingHolders(holders []outbox.Holder) {
+	for _, running := range m.calls {
+		for _, awaited := range running.operations {
+			for index := range holders {
+				if holder := &holders[index].Write; holder.Key == awaited.Key && holder.Version <= m.getVersion(holder.Key) {
+					awaited.lastVersion = max(awaited.lastVersion, holder.Version)
 				}
 			}
-			m.handle(finished)
 		}
 	}
 }
@@ -131,6 +139,7 @@ func (m *model) serveWrites(call *modelCall, request *outbox.Request) {
 			m.handle(outbox.RequestFailed{Call: call.id, Err: failure, IsRetryable: generation != m.generation})
 			return
 		}
+		m.recordOverlappingHolders(answer.Holders)
 		m.handle(answer)
 		call.advance = func() { m.handle(finished) }
 	}

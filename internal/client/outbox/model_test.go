@@ -259,6 +259,8 @@ func (m *model) restart() {
 	for _, record := range m.listRecords() {
 		// The application may see a receipt before it is stored.
 		restored := m.findOperation(record.Write.OperationID)
+		m.requiref(m.isOnBackup || restored.state == record.State || slices.Contains(laterStates[restored.state], record.State),
+			"a restart moves write %d back from %s to %s", restored.number, restored.state, record.State)
 		if restored.state, restored.isConfirmed = record.State, record.State == outbox.Receipted && record.IsConfirmed; record.State == outbox.Pending || record.State == outbox.Withdrawn {
 			lowestVersion := record.Write.Version
 			if record.IsQueued && record.IsUnconditional {
@@ -474,6 +476,9 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 			m.supersededWithoutPruningErr = fmt.Errorf("seed %d: version %d is superseded, but entries are pruned only up to version %d", m.seed, status.Write.Version, prunedVersion)
 		}
 		firstPossibleVersion := min(status.Write.Version, cmp.Or(reported.lowestRestoredVersion, status.Write.Version))
+		if reported.lowestRestoredVersion > 0 && status.IsUnconditional && status.Write.Binding.Nonce != m.getLog().Binding.Nonce {
+			firstPossibleVersion = min(firstPossibleVersion, status.KnownVersion+1) // In a successor, a sent write can move down too.
+		}
 		m.requiref(m.isOnBackup || firstPossibleVersion <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
 		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)
 	default:

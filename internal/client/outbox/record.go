@@ -173,6 +173,8 @@ type write struct {
 	// sender is the call whose running request has the write, or nil.
 	sender             *call
 	isDirty, isRemoved bool
+	// isLoaded says that the write is from a store, which may be a copy.
+	isLoaded bool
 }
 
 func (w *write) isSigned() bool { return w.Write.Signature != protocol.Signature{} }

@@ -211,6 +211,8 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 		o.rebindWrite(queue, refused, found.record)
 	case o.isForEarlierLog(refused) && refused.canRetry(): // The migration has lost the known version, and the caller cannot wait for its return.
 		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)
+	case o.isForEarlierLog(refused) && queue.hasStoppedWrites(keyVersion, refused):
+		queue.moveWritesDown(keyVersion)
 	case !refused.isSigned() && (o.config.IsOwner || found.isRegistered) && slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) }):
 		o.stopWrite(refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
@@ -232,15 +234,14 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 
 // releaseDeletion reports whether a deletion applies if the first pending write is withdrawn. One that expects the pending writes
 // may then take a lower version: it still replaces only a version that its caller knew, and the key ends as if all had applied.
-func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) bool {
+func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) (isReleased bool) {
 	for _, later := range queue.pending {
 		if later.Write.Tombstone && !later.IsReplacement && o.canSign(later) {
-			later.IsUnconditional = true
+			later.IsUnconditional, isReleased = true, true
 			o.markDirty(later)
-			return true
 		}
 	}
-	return slices.ContainsFunc(queue.waiting, func(t *task) bool {
+	return isReleased || slices.ContainsFunc(queue.waiting, func(t *task) bool {
 		return t.ValueHash.IsZero() && t.IsConditional && t.ExpectedVersion == keyVersion && t.call.cancellation == nil
 	})
 }

@@ -105,6 +105,31 @@ func (o *Outbox) rebindWrite(queue *keyQueue, first *write, record *protocol.Wri
 	o.reopenWrite(first, record.GetVersion(), binding)
 }
 
+// hasStoppedWrites reports whether a stopped write has each version above keyVersion and below that of next.
+func (q *keyQueue) hasStoppedWrites(keyVersion uint64, next *write) bool {
+	for version := keyVersion + 1; version < next.Write.Version; version++ {
+		if !slices.ContainsFunc(q.stopped, func(stopped *write) bool { return stopped.Write.Version == version }) {
+			return false
+		}
+	}
+	return true
+}
+
+// moveWritesDown lets the leading pending writes with consecutive versions follow keyVersion. No server must be able to apply their signatures.
+func (q *keyQueue) moveWritesDown(keyVersion uint64) {
+	for index, pending := range q.pending {
+		if pending.Write.Version != q.pending[0].Write.Version+uint64(index) {
+			return
+		}
+		pending.KnownVersion, pending.IsQueued = keyVersion, true
+	}
+}
+
+// mayHaveMovedDown reports whether moveWritesDown may have given version to own in the original of a copied store.
+func (o *Outbox) mayHaveMovedDown(own *write, version uint64) bool {
+	return own.isLoaded && own.IsUnconditional && o.isForEarlierLog(own) && own.KnownVersion < version && version < own.Write.Version
+}
+
 // closeGap withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end.
 func (o *Outbox) closeGap(queue *keyQueue) {
 	for _, pending := range slices.Clone(queue.pending) {

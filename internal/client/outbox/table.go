@@ -35,6 +35,7 @@ type stateChange struct {
 }
 
 func (e Load) apply(o *Outbox) {
+	receiptedVersions := map[string]uint64{}
 	for _, record := range e.Records {
 		queue, loaded := o.changeQueue(record.Write.Key), o.writesByID[record.Write.OperationID]
 		if loaded == nil {
@@ -42,13 +43,15 @@ func (e Load) apply(o *Outbox) {
 		} else {
 			o.unlinkWrite(loaded)
 		}
-		loaded.Record, loaded.storedState = record, record.State
+		if loaded.Record, loaded.storedState, loaded.isLoaded = record, record.State, true; record.State == Receipted {
+			receiptedVersions[queue.key] = max(receiptedVersions[queue.key], record.Write.Version)
+		}
 		if o.insertWrite(loaded); loaded.isActive() {
 			// The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
 			loaded.KnownVersion = max(loaded.KnownVersion, queue.inferKnownVersion(loaded))
 		}
 		if !e.IsShared && (loaded.State == Pending || loaded.State == Withdrawn) && !loaded.IsStopped {
-			o.assumeCopiedStore(queue, loaded)
+			o.assumeCopiedStore(queue, loaded, receiptedVersions[queue.key])
 		}
 		if queue.insertWrite(loaded); loaded.task != nil && !loaded.isActive() {
 			o.completeSharedWrite(loaded)
@@ -58,11 +61,14 @@ func (e Load) apply(o *Outbox) {
 
 // assumeCopiedStore sets the versions with which the original of the store may have sent loaded. There, an unconditional write moves down if
 // an earlier one is canceled, and up behind each stopped one that applies. A call that was still running signs it with any later version.
-func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write) {
+func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVersion uint64) {
 	versions := VersionRange{loaded.Write.Version, loaded.Write.Version}
 	if loaded.IsUnconditional {
 		if versions.Last += uint64(len(queue.stopped)); loaded.IsQueued {
 			versions.First = min(versions.First, loaded.KnownVersion+1)
+		}
+		if loaded.State == Pending && receiptedVersion > loaded.KnownVersion { // A stopped write has an unconfirmed receipt, which moves nothing yet.
+			versions.Last += receiptedVersion - loaded.KnownVersion
 		}
 		if loaded.MayBeRetried = loaded.MayBeRetried || (loaded.State == Pending && !loaded.IsDetached); loaded.MayBeRetried {
 			versions.Last = wire.MaxUint

@@ -6,7 +6,7 @@ import type { Outbox } from "./outbox.js";
 import { confirmWrite } from "./progress.js";
 import { dequeueWrite, type KeyQueue, listUnresolved, reopenWrite, stopWrite } from "./queue.js";
 import { isActive, isSameReceipt, isSameWrite, isUnresolved, type OwnWrite, removeCopyVersions, type WriteRecord } from "./record.js";
-import { isForEarlierLog, recordPredecessors } from "./successor.js";
+import { isForEarlierLog, mayHaveMovedDown, recordPredecessors } from "./successor.js";
 import { setState } from "./table.js";
 import { recordVersion } from "./versions.js";
 
@@ -112,7 +112,8 @@ function followWrite(queue: KeyQueue, own: OwnWrite, version: number, isConfirme
 /** Takes the fact that an unknown write holds `version`. That may be any write which was sent with it. */
 function recordMissingVersion(outbox: Outbox, queue: KeyQueue, version: number, includesPending = false): void {
   for (const own of listUnresolved(queue))
-    if (own.write.version === version && !own.isQueued && (includesPending || own.isStopped)) own.isQueued = own.hasMissingHolder = true;
+    if ((own.write.version === version || mayHaveMovedDown(outbox, own, version)) && !own.isQueued && (includesPending || own.isStopped))
+      own.isQueued = own.hasMissingHolder = true;
   if (includesPending) recordTakenVersion(outbox, queue, version);
 }
 

@@ -57,6 +57,8 @@ export interface OwnWrite extends WriteRecord {
   isRefused?: boolean;
   /** Says that another client of the store has obtained the receipt. */
   isSentElsewhere?: boolean;
+  /** Says that the write is from a store, which may be a copy. */
+  isLoaded?: boolean;
   /** Is set while a call waits for the write. */
   waitingTask?: Task;
   /** The value of a new write, until the driver has stored it. */

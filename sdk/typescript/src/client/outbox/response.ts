@@ -11,7 +11,7 @@ import type { Outbox } from "./outbox.js";
 import { assignVersions, canSign, changeQueue, type KeyQueue, postponeRetry, reopenWrite, resetRetries, stopWrite } from "./queue.js";
 import { isActive, isSameWrite, isSigned, NO_SIGNATURE, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
-import { closeGap, isForEarlierLog, rebindWrite, recordSavedInPreviousLog } from "./successor.js";
+import { closeGap, hasStoppedWrites, isForEarlierLog, moveWritesDown, rebindWrite, recordSavedInPreviousLog } from "./successor.js";
 import { recordRegistration, recordVersion } from "./versions.js";
 
 /** The valid response to a send. */
@@ -216,6 +216,7 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
   } else if (isForEarlierLog(outbox, refused) && found.version + 1 === write.version) rebindWrite(outbox, queue, refused, found.record);
   // The migration has lost the known version, and the caller cannot wait for its return.
   else if (isForEarlierLog(outbox, refused) && canRetry(refused)) reopenWrite(outbox, refused, found.version);
+  else if (isForEarlierLog(outbox, refused) && hasStoppedWrites(queue, found.version, refused)) moveWritesDown(queue, found.version);
   else if (
     !isSigned(refused) &&
     (outbox.isOwner || found.isRegistered) &&
@@ -237,9 +238,13 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
  * then take a lower version: it still replaces only a version that its caller knew, and the key ends as if all had applied.
  */
 function releaseDeletion(outbox: Outbox, queue: KeyQueue, keyVersion: number): boolean {
-  const deletion = queue.pendingWrites.find((later) => later.write.tombstone && !later.isReplacement && canSign(outbox, later));
-  if (!deletion)
-    return queue.waitingTasks.some((task) => !task.value && task.expectedVersion === keyVersion && !task.parentCall.canceledWrite);
-  outbox.dirtyWrites.add(deletion);
-  return (deletion.isUnconditional = true);
+  const deletions = queue.pendingWrites.filter((later) => later.write.tombstone && !later.isReplacement && canSign(outbox, later));
+  for (const deletion of deletions) {
+    deletion.isUnconditional = true;
+    outbox.dirtyWrites.add(deletion);
+  }
+  return (
+    deletions.length > 0 ||
+    queue.waitingTasks.some((task) => !task.value && task.expectedVersion === keyVersion && !task.parentCall.canceledWrite)
+  );
 }

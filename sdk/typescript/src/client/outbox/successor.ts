@@ -125,6 +125,29 @@ export function rebindWrite(outbox: Outbox, queue: KeyQueue, first: OwnWrite, re
   reopenWrite(outbox, first, record?.version ?? 0, binding);
 }
 
+/** Reports whether a stopped write has each version above `keyVersion` and below that of `next`. */
+export function hasStoppedWrites(queue: KeyQueue, keyVersion: number, next: OwnWrite): boolean {
+  for (let version = keyVersion + 1; version < next.write.version; version++)
+    if (!queue.stoppedWrites.some((stopped) => stopped.write.version === version)) return false;
+  return true;
+}
+
+/** Lets the leading pending writes with consecutive versions follow `keyVersion`. No server must be able to apply their signatures. */
+export function moveWritesDown(queue: KeyQueue, keyVersion: number): void {
+  for (const [index, pending] of queue.pendingWrites.entries()) {
+    if (pending.write.version - index !== queue.pendingWrites[0]?.write.version) return;
+    pending.knownVersion = keyVersion;
+    pending.isQueued = true;
+  }
+}
+
+/** Reports whether `moveWritesDown` may have given `version` to `own` in the original of a copied store. */
+export function mayHaveMovedDown(outbox: Outbox, own: OwnWrite, version: number): boolean {
+  return (
+    !!own.isLoaded && !!own.isUnconditional && isForEarlierLog(outbox, own) && own.knownVersion < version && version < own.write.version
+  );
+}
+
 /** Withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end. */
 export function closeGap(outbox: Outbox, queue: KeyQueue): void {
   for (const pending of queue.pendingWrites) {

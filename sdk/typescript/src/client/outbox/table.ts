@@ -14,16 +14,19 @@ export const UNCONFIRMED_ELSEWHERE = new UnconfirmedError("unconfirmed", "anothe
  * client of the store has made these changes. Otherwise the store may be a copy, whose original has sent the writes with other versions.
  */
 export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: boolean): void {
+  const receiptedVersions = new Map<string, number>();
   for (const record of records) {
     const queue = changeQueue(outbox, record.write.key);
     const known = outbox.writesById.get(record.write.operationId);
     saveFields(outbox, [known]);
     if (known) unlinkWrite(outbox, known);
-    const loaded: OwnWrite = Object.assign(known ?? {}, record);
+    const loaded: OwnWrite = Object.assign(known ?? {}, record, { isLoaded: true });
+    const receiptedVersion = receiptedVersions.get(queue.key) ?? 0;
+    if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
     // The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
     if (isActive(loaded)) loaded.knownVersion = Math.max(loaded.knownVersion, inferKnownVersion(queue, loaded));
-    if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(queue, loaded);
+    if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(queue, loaded, receiptedVersion);
     enqueueWrite(queue, loaded);
     if (loaded.waitingTask && !isActive(loaded)) completeSharedWrite(outbox, loaded);
   }
@@ -33,11 +36,13 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
  * Sets the versions with which the original of the store may have sent `loaded`. There, an unconditional write moves down if an earlier
  * one is canceled, and up behind each stopped one that applies. A call that was still running signs it with any later version.
  */
-function assumeCopiedStore(queue: KeyQueue, loaded: OwnWrite): void {
+function assumeCopiedStore(queue: KeyQueue, loaded: OwnWrite, receiptedVersion: number): void {
   let first = loaded.write.version;
   let last = first;
   if (loaded.isUnconditional) {
     if (loaded.isQueued) first = Math.min(first, loaded.knownVersion + 1);
+    // A stopped write may have an unconfirmed receipt, which moves nothing yet.
+    if (loaded.state === "pending") last += Math.max(0, receiptedVersion - loaded.knownVersion);
     loaded.mayBeRetried ||= loaded.state === "pending" && !loaded.isDetached;
     last = loaded.mayBeRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
   }
