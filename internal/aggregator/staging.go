@@ -27,6 +27,8 @@ func (a *aggregator) handleStage(_ context.Context, encoded []byte) ([]byte, err
 	var err error
 	if response.IsStaged, err = a.log.StageValue(&request); response.IsStaged {
 		response.Signature = request.Sign(a.ledgerID, a.identity, &request.Write, a.node.Key)
+	} else if failure := a.log.GetFailure(); failure != nil {
+		a.stop(failure)
 	}
 	return wire.Encode(&response), err
 }
