@@ -95,7 +95,7 @@ func (s *Store) AnswerProof(request *protocol.ProofRequest, checkpoint protocol.
 
 // AnswerEntries answers RouteEntries without waiting: a Start at or beyond the
 // checkpoint gets no entries. It returns CodePruned below Status.FirstIndex, except
-// for the last entry, which verifies a listing of an idle log.
+// for the last entry of the log or of the checkpoint, which verifies a listing of an idle log.
 func (s *Store) AnswerEntries(request *protocol.EntriesRequest, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
 	view, err := s.getSignedView(checkpoint)
 	if err != nil {
@@ -121,6 +121,12 @@ func (s *Store) AnswerPage(request *api.PageRequest, checkpoint protocol.Checkpo
 
 func (s *Store) buildRetainedPage(view signedView, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
 	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
+		// The log may have grown by proposals since a listing, whose anchor then ends the checkpoint. Pruning may have deleted it.
+		if request.Start+1 == view.size && view.size == view.state.FirstIndex {
+			if page, err := s.buildEntriesPage(view, request, view.dataset.scanEntries); err == nil {
+				return page, nil
+			}
+		}
 		return nil, view.state.makePrunedError(request.Start)
 	}
 	return s.buildEntriesPage(view, request, view.dataset.scanEntries)

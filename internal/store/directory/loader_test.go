@@ -166,3 +166,19 @@ func FuzzImport(fuzz *testing.F) {
 		}
 	})
 }
+
+func TestListedLogServesItsAnchorUntilTheNextCheckpoint(t *testing.T) {
+	for _, size := range []int{100, TileWidth} {
+		f, target := newFixture(t, 3), openFollower(t, false)
+		f.appendTicks(size)
+		loader, anchor := loadRecords(t, f.store, target, func(*protocol.RecordsResponse) {}), makeAnchor(t, f.store)
+		testutil.RequireNoError(t, loader.Finish(anchor, nil))
+		f.appendTicks(size + 1)
+		replayAll(t, f.store, target)
+		page, err := target.AnswerEntries(&protocol.EntriesRequest{Start: anchor.Size - 1}, anchor.Checkpoint)
+		testutil.RequireNoError(t, err)
+		if len(page.Entries) != 1 || !bytes.Equal(page.Entries[0], anchor.LastEntry) {
+			t.Errorf("entries are %x; expected only %x", page.Entries, anchor.LastEntry)
+		}
+	}
+}
