@@ -63,6 +63,8 @@ type Query struct {
 
 	// sequence orders the queries of one core.
 	sequence uint64
+	// isMonitoring says that the log was already current. Only the ledger's checkpoints then stop it.
+	isMonitoring bool
 }
 
 // Effects is the output of the events since the previous TakeEffects.

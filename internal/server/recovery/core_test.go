@@ -153,3 +153,22 @@ func TestServedHeadProvesOnlyALogThatContainsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestCurrentLogServesDespiteAnAggregatorsLargerView(t *testing.T) {
+	store := openLog(t, "ab")
+	c := newLeader(store)
+	for now := time.Duration(0); now < 5*monitorInterval; now += QueryTimeout {
+		wasCurrent := c.GetStatus().IsCurrent
+		c.Tick(now)
+		for _, query := range c.TakeEffects().Queries {
+			response := compareLog(t, store, query.Request)
+			if wasCurrent {
+				response.View = identity.SignCheckpoint(protocol.TreeHead{Size: 1 << 40}, serverKey)
+			}
+			c.AddComparison(query, response)
+		}
+	}
+	if refusal := c.FindRefusal(store.Size()); refusal != "" {
+		t.Errorf("refusal is %q; expected none", refusal)
+	}
+}

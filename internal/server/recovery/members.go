@@ -65,7 +65,7 @@ func (c *Core) queryAggregators(size uint64) {
 				node.nextQueryTime = c.now + monitorInterval
 			}
 			c.queryCount++
-			c.effects.Queries = append(c.effects.Queries, Query{group[index], request, c.queryCount})
+			c.effects.Queries = append(c.effects.Queries, Query{group[index], request, c.queryCount, c.status.IsCurrent})
 		}
 	}
 }
@@ -82,7 +82,7 @@ func (c *Core) AddComparison(query Query, response *api.LogComparison) {
 	if response == nil {
 		return
 	}
-	if c.config.Identity.VerifyCheckpoint(response.View) != nil {
+	if query.isMonitoring || c.config.Identity.VerifyCheckpoint(response.View) != nil {
 		response.View = protocol.Checkpoint{}
 	}
 	c.requireSize(response.View.Size)
