@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io/fs"
 	"maps"
 	"math"
@@ -21,6 +22,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
@@ -42,6 +44,7 @@ type peerSender struct {
 	peer      *transport.Peer
 	receiver  *deployment.Node
 	clusterID replication.ClusterID
+	ownerKey  *protocol.PrivateKey
 }
 
 type requestBuilder func(s *peerSender) []byte
@@ -53,8 +56,7 @@ var serverPeerRequests = map[string]requestBuilder{
 	"/v4/server/final-state": joinFields(), "/v4/server/retention": joinFields(),
 	"/v4/server/serving": joinFields(), "/v4/raft/snapshot-keepalive": joinFields(),
 	"/v4/server/prefix": joinFields(new(protocol.TreeHead)), "/v4/raft/proposals": joinFields(new(uintField), new(uintField), new(uintField)),
-	"/v2/server/pin-value": joinFields(new(protocol.WriteWithValue)), "/v4/server/fetch-value": joinFields(new(protocol.Write)),
-	"/v4/server/renew-pin": joinFields(new(protocol.Write), new(uintField)),
+	api.RouteStage: (*peerSender).generateStageRequest, "/v4/server/fetch-value": joinFields(new(protocol.Write)),
 	"/v4/server/history": func(s *peerSender) []byte {
 		const storageVersion = 1
 		return append([]byte{storageVersion}, joinFields(new(uintField), new(uintField), new(uintField))(s)...)
@@ -73,6 +75,20 @@ var serverPeerRequests = map[string]requestBuilder{
 	sequencing.RouteVerify: addClusterTag((*peerSender).generateSubmission), sequencing.RoutePropose: addClusterTag((*peerSender).generateSubmission),
 	sequencing.RouteCollect: addClusterTag((*peerSender).generateRoundNumber), sequencing.RouteCollected: addClusterTag((*peerSender).generateRoundNumber),
 	sequencing.RouteRoot: addClusterTag(joinFields(new(uintField), new(protocol.TreeHead))), sequencing.RouteLightClients: addClusterTag(joinFields()),
+}
+
+// generateStageRequest gives half of the requests a valid write, so that their terms reach the inventory.
+func (s *peerSender) generateStageRequest() []byte {
+	if s.IntN(2) == 0 {
+		return s.generateRequest("", new(api.StageRequest))
+	}
+	var request api.StageRequest
+	s.fillMessage(&request.StagingTerms)
+	request.Value = []byte("value")
+	request.ValueBytes = uint64(len(request.Value))
+	request.Write = protocol.Write{Key: fmt.Sprint("staged-", s.Uint64()), Version: 1, ValueHash: protocol.HashBytes(request.Value), OperationID: protocol.OperationID{1}}
+	s.log.SignWrite(&request.Write, s.ownerKey)
+	return wire.Encode(&request)
 }
 
 type cosignaturesField []protocol.Cosignature
@@ -225,6 +241,7 @@ func TestLongPeerPortsSurviveBoundaryMessages(t *testing.T) {
 	for index, receiver := range servers {
 		sender := connectPeer(t, generator, servers[(index+1)%len(servers)], receiver)
 		sender.fetchClusterID()
+		sender.ownerKey = cluster.OwnerKey
 		sender.sendPeerRequests(cluster, serverPeerRequests, 100)
 	}
 	d.expectValue("demo/key", "value")
