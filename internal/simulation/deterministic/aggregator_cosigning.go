@@ -39,6 +39,7 @@ func (a *aggregator) publishCosignature(cosignature *protocol.Cosignature, suspe
 	if suspension != a.suspension {
 		w.tracef("%s: suspension %q at size %d", a.name, suspension, a.log.size)
 	}
+	a.checkWindow(cosignature)
 	a.checkHandover(cosignature)
 	if cosignature != nil && cosignature != a.cosignature && w.cheater != nil {
 		w.cheater.cosignatures = append(w.cheater.cosignatures, *cosignature)

@@ -140,6 +140,9 @@ func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 			summary.Views = append(summary.Views, receipt.Checkpoint)
 		}
 	}
+	if w := b.world; w.plan.cheat.withholdsCheckpoints {
+		summary.Cosignature = &b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), w.main.checkpoint.TreeHead)[0]
+	}
 	return summary, b.answers
 }
 

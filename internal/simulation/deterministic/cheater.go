@@ -153,6 +153,8 @@ func (s *cheater) startCheat() {
 		s.isTargeted[index] = w.drawChance(targetRate)
 		if w.plan.withholdsFromWitnesses {
 			s.isTargeted[index] = index < aggregatorQuorum
+		} else if s.cheat.withholdsCheckpoints {
+			s.isTargeted[index] = index >= aggregatorQuorum
 		} else if w.plan.partitionsProvider {
 			s.isTargeted[index] = index >= drawElement(w.random, groupSize-1, groupSize-1, groupSize-2)+min(1, w.plan.replacedCount)
 		}

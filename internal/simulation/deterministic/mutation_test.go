@@ -35,7 +35,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		workload Workload
 		mutants  map[string]mutant
 	}{
-		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants},
+		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants}, {WorkloadProposals, proposalMutants},
 		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 	} {
 		for name, m := range group.mutants {

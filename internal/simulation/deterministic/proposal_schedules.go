@@ -35,6 +35,7 @@ func (p *plan) drawProposalSchedule(random *rand.Rand) {
 func (p *plan) applyProposalSchedule(schedule *proposalSchedule, random *rand.Rand) {
 	p.applyAuditSchedule(&schedule.auditSchedule, random)
 	p.cheat.withholdsCheckpoints, p.cheat.commitsOld = true, true
+	p.auditLimits.CosignWindow = paddingEntries / 2
 	p.hasFaultyAggregator, p.faultKinds, p.clientRate = schedule.hasFaultyAggregator, nil, 0
 }
 
@@ -87,9 +88,12 @@ func (d *adversary) crashAfterMatchedView() {
 	})
 }
 
+// proposeForkToEmptyDisks starts once the members have exchanged their cosignatures.
 func (d *adversary) proposeForkToEmptyDisks() {
 	w := d.world
-	w.cheater.confirmBranch(w.main, func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
+	w.cheater.confirmBranch(w.main, func() {
+		w.schedule(3*stepsPerSlot, func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
+	})
 }
 
 // moveToSideBranch gives each of aggregators an empty disk and the side branch, once the previous one cosigns again.
@@ -113,4 +117,11 @@ func (s *cheater) moveToSideBranch(aggregators []*aggregator) {
 		}
 	}
 	w.schedule(1, waitForCosignature)
+}
+
+// checkWindow bounds the entries that a provider can get confirmed while it withholds their checkpoint.
+func (a *aggregator) checkWindow(cosignature *protocol.Cosignature) {
+	if window := a.world.plan.auditLimits.WithDefaults().CosignWindow; cosignature != nil && cosignature.Head.Size > a.log.checkpoint.Size+window {
+		a.world.failf(Rule, "%s cosigns size %d, over %d entries beyond its checkpoint of size %d", a.name, cosignature.Head.Size, window, a.log.checkpoint.Size)
+	}
 }

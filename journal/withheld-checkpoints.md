@@ -1,0 +1,33 @@
+# A provider that withholds its checkpoints
+
+## Problem
+
+Members cosign proposals, so a provider can get a head confirmed, give the checkpoint only to the client, and go on committing to an older one.
+Every simulated cheat streamed checkpoints. All 200 default seeds therefore passed while members had no rule for such a head.
+
+The `proposals` workload streams only proposals. It starts no client, because one attestation would bring the members the checkpoint; each schedule collects the cosignatures itself.
+Without the members' rules, four of its first five schedules failed. The fifth got no confirmation, so `TestEachProposalSchedule` now requires one of each.
+
+## What each rule prevents
+
+| Removed rule | Violation |
+| --- | --- |
+| The window | A member cosigns more entries beyond its checkpoint than the limit |
+| A confirmed head is due | An epoch is `consistent` at size 2 although size 5 is confirmed |
+| A matched view above the checkpoint is stored | A member restarts without a view that it acknowledged |
+| Recovery needs the last heads of 2f peers | Two members lose their disks one after the other, and a fork is confirmed |
+| A member on another branch joins its peers' overdue reports | No verdict within 6 epochs: two members report overdue, one reports `ok`, and the faulty one is silent |
+| Members post a retired log's confirmed checkpoint | An honest provider that stops at its retirement is `unverified` |
+
+## What stays open
+
+The guess was that some member always ends up with 2f+1 cosignatures, since the members fetch each other's entries. The schedule with disk losses refuted it in 3 of the workload's first 60 seeds.
+Members 0, 1 and 2 cosign a head, member 3 was proposed another branch, and member 1 loses its disk 100 ms later, before any peer has polled it. Two cosignatures remain, and the epoch is `consistent` without the head.
+No conflicting head is confirmed. A faulty member that shows its cosignature only to the provider should have the same effect; that was not run.
+
+| Option | Assessment (none was built) |
+| --- | --- |
+| A head with f+1 cosignatures is due | Closes the gap, but the members of an honest provider see the same after a restore that splits them, or after a retirement. That provider may not sign the head, and would be `unverified` |
+| A member sends its cosignature to its peers before it answers the server | Adds a round trip to every call, and a faulty member skips it |
+
+The gap is a known issue, and `TestAuditCoversAConfirmationThatNoMemberHolds` keeps that timing as an expected failure. The default schedule, which tests recovery, replaces the first disk 3 blocks later.
