@@ -108,7 +108,8 @@ func (c *Core) advanceEpoch() {
 		}
 		c.isRecovered, c.needsReconcile, epoch = true, true, max(epoch, peerEpoch)
 		c.absence.polledHeight = c.tipHeight
-		if !c.getValue(string(kindLastHeight), &c.absence) {
+		// A new member has had no downtime: it catches up before its takeover.
+		if !c.getValue(string(kindLastHeight), &c.absence) && c.findGroupIn(*c.getActiveConfiguration()) != nil {
 			c.deadline.addDowntime((max(epoch, c.header.epoch) - c.header.epoch + 1) * c.parameters.EpochBlocks)
 		}
 	}

@@ -151,11 +151,12 @@ func (s *cheater) startCheat() {
 	targetRate := drawElement(w.random, 0.5, 0.75, 1)
 	for index := range s.isTargeted {
 		s.isTargeted[index] = w.drawChance(targetRate)
-		if w.plan.withholdsFromWitnesses {
+		switch {
+		case w.plan.withholdsFromWitnesses:
 			s.isTargeted[index] = index < aggregatorQuorum
-		} else if s.cheat.withholdsCheckpoints {
+		case s.cheat.withholdsCheckpoints:
 			s.isTargeted[index] = index >= aggregatorQuorum
-		} else if w.plan.partitionsProvider {
+		case w.plan.partitionsProvider:
 			s.isTargeted[index] = index >= drawElement(w.random, groupSize-1, groupSize-1, groupSize-2)+min(1, w.plan.replacedCount)
 		}
 	}

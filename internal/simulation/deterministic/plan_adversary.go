@@ -89,6 +89,10 @@ func (p *plan) addAdversary(random *rand.Rand) {
 		p.loadHonestProvider()
 		p.replicaRequestRate, p.replicaDelayMillis, p.pageEntries = 0, 1, 2
 		p.tactics, p.faultSlots = []tactic{tacticWriteFlood}, 3*epochBlocks
+	case 8, 9:
+		if p.cheat.forks {
+			p.tactics = append(p.tactics, tacticConflictingViews)
+		}
 	}
 }
 

@@ -33,6 +33,17 @@ func TestRetiredLogGetsItsVerdictsWithoutItsServers(t *testing.T) {
 	}
 }
 
+func TestRegressionSeeds(t *testing.T) {
+	for name, seed := range map[string]uint64{"new members get no allowance for downtime": 340, "a restarted server signs nothing unconfirmed for a retired log": 372} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if violation := Run(seed, Options{Workload: WorkloadFaults}).Violation; violation != nil {
+				t.Error(violation)
+			}
+		})
+	}
+}
+
 // A cosigner loses its disk before a peer has polled it, and the fourth member has another branch. No member then holds 2f+1 cosignatures.
 func TestAuditCoversAConfirmationThatNoMemberHolds(t *testing.T) {
 	t.Parallel()
