@@ -50,7 +50,9 @@ export function mergeRecords(outbox: Outbox, changed: Map<Hex, WriteRecord | und
       repeatMutation(outbox, own, generateId());
     }
   }
-  loadRecords(outbox, [...records.values()].sort(compareSequences), isShared);
+  // Vite's minifier inlines a direct call here as `let e = t, t = ...`, which throws. package.test.ts runs that build.
+  const loadArguments: Parameters<typeof loadRecords> = [outbox, [...records.values()].sort(compareSequences), isShared];
+  Reflect.apply(loadRecords, undefined, loadArguments);
 }
 
 /** Gives the task of `failed` a new write. The client that failed it could not know that its caller still waits. */
