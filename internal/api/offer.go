@@ -6,7 +6,7 @@ import (
 )
 
 // RouteOffer is a route of a server.
-const RouteOffer = "/v1/offer" // Offer, empty
+const RouteOffer = "/v4/offer" // Offer, empty
 
 // MaxOfferBytes exceeds the size of the largest Offer.
 const MaxOfferBytes = 128 * (protocol.MaxGroupSize + 1)
