@@ -58,6 +58,15 @@ func TestReplicaDoesNotSignAnAbandonedHeadAfterASnapshot(t *testing.T) {
 		if err := voters[0].running.checkHead(checkpoint.TreeHead); err != nil {
 			t.Fatalf("the replica has signed a checkpoint that conflicts with the voters' log: %v", err)
 		}
+		// A replica that sees a conflicting append before the snapshot deletes its store, and Run then starts it again.
+		if len(isolated.exited) > 0 {
+			if err := c.waitForExit(isolated); !errors.Is(err, errStoreObsolete) {
+				t.Fatalf("the replica exited with %v; expected %v", err, errStoreObsolete)
+			}
+			testutil.RequireNoError(t, voters[0].running.checkHead(isolated.running.confirmer.getCheckpoint().TreeHead))
+			c.start(isolated)
+			c.waitUntilListening(isolated)
+		}
 		if time.Now().After(deadline) {
 			t.Fatalf("the replica's checkpoint has size %d; expected at least %d", checkpoint.Size, expectedSize)
 		}
