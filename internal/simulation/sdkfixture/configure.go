@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // moveNodes appends a slash to each URL. The nodes stay reachable, and a test can block the former URLs.
@@ -22,7 +25,24 @@ func moveNodes(ctx context.Context, cluster *deployment.Deployment) error {
 	configuration := cluster.Genesis.Log
 	configuration.Sequence, configuration.Servers = 1, moveEndpoints(configuration.Servers)
 	configuration.AggregatorGroups = []protocol.AggregatorGroup{moveEndpoints(configuration.AggregatorGroups[0])}
-	return submitConfiguration(ctx, cluster, configuration)
+	if err := submitConfiguration(ctx, cluster, configuration); err != nil {
+		return err
+	}
+	return waitUntilScheduled(ctx, cluster.Genesis, configuration.Sequence)
+}
+
+// waitUntilScheduled waits until the configuration of sequence is no longer a proposal, which a retirement would drop.
+func waitUntilScheduled(ctx context.Context, genesis *protocol.Genesis, sequence uint64) error {
+	validator, err := transport.NewClient(genesis.Validators[0], transport.ClientOptions{})
+	if err != nil {
+		return err
+	}
+	defer validator.Close()
+	return wait.Until(ctx, genesis.Ledger.BlockInterval(), func() (bool, error) {
+		var proof protocol.LogStatusProof
+		err := transport.CallWire(ctx, validator, protocol.RouteLogStatus, new(wire.Empty), &proof)
+		return slices.ContainsFunc(proof.Status.Configurations, func(listed protocol.LogConfiguration) bool { return listed.Sequence == sequence }), err
+	})
 }
 
 // submitConfiguration posts configuration as the owner, for the epoch after the next.

@@ -189,11 +189,12 @@ func (n *Snapshot) exportBlob(output *bufio.Writer, reference blobReference, enc
 		return false, nil
 	}
 	blob, location, err := n.store.loadUnsharedBlob(reference.getValueHash())
-	if err != nil {
+	switch {
+	case err != nil:
 		return false, err
-	} else if location != "" {
+	case location != "":
 		return true, writeFrame(output, frameShared, nil, []byte(location))
-	} else if blob == nil {
+	case blob == nil:
 		return false, nil
 	}
 	return true, writeFrame(output, frameBlob, nil, blob)

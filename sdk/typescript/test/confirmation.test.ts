@@ -535,6 +535,15 @@ test("an aggregator that does not know a view gets all its receipts, although it
   assert.deepEqual(uploadedKeys, new Set(keys));
 });
 
+test("the replaced group's relayed acknowledgments cover in its successor's first epoch", async (context) => {
+  const replacements = [0, 1, 2, 3].map((index) => ({ url: `http://aggregator-${index}.test`, publicKey: String(index).repeat(64) }));
+  const configurations = [genesis.log, { ...genesis.log, sequence: 1, firstEpoch: 9000, aggregatorGroups: [replacements] }];
+  const handlers = { "log-status": proveStatus({ configurations, decidedEpochs: 9000 }), view: failRequest, attest: failRequest };
+  const { client } = await openWithHandlers(context, handlers);
+  await client.get("demo/key");
+  await assert.doesNotReject(client.attest({ signal: AbortSignal.timeout(2000) }));
+});
+
 test("a retired log returns nothing, and a waiting call goes on with its successor", async (context) => {
   const { client: publisher } = await openWithHandlers(
     context,
@@ -577,13 +586,4 @@ test("a retired log returns nothing, and a waiting call goes on with its success
   }
   const { found, value } = await readRewritten(Number.MAX_SAFE_INTEGER);
   assert.deepEqual([found, value], [true, undefined]);
-});
-
-test("the replaced group's relayed acknowledgments cover in its successor's first epoch", async (context) => {
-  const replacements = [0, 1, 2, 3].map((index) => ({ url: `http://aggregator-${index}.test`, publicKey: String(index).repeat(64) }));
-  const configurations = [genesis.log, { ...genesis.log, sequence: 1, firstEpoch: 9000, aggregatorGroups: [replacements] }];
-  const handlers = { "log-status": proveStatus({ configurations, decidedEpochs: 9000 }), view: failRequest, attest: failRequest };
-  const { client } = await openWithHandlers(context, handlers);
-  await client.get("demo/key");
-  await assert.doesNotReject(client.attest({ signal: AbortSignal.timeout(2000) }));
 });
