@@ -213,7 +213,7 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)
 	case o.isForEarlierLog(refused) && queue.hasStoppedWrites(keyVersion, refused):
 		queue.moveWritesDown(keyVersion)
-	case !refused.isSigned() && (o.config.IsOwner || found.isRegistered) && slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) }):
+	case o.blocksAnotherSigner(queue, refused, found):
 		o.stopWrite(refused, fmt.Errorf("%w: a later write of key %q has another signer, and only the signing key %s can sign version %d again",
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
 	case !signed.Tombstone && protocol.HasCode(refusal, protocol.CodeNoSpace) && o.releaseDeletion(queue, keyVersion):
@@ -244,4 +244,10 @@ func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) (isReleased
 	return isReleased || slices.ContainsFunc(queue.waiting, func(t *task) bool {
 		return t.ValueHash.IsZero() && t.IsConditional && t.ExpectedVersion == keyVersion && t.call.cancellation == nil
 	})
+}
+
+// blocksAnotherSigner reports whether refused lacks a signature, and so delays an unconditional write that this client may sign.
+func (o *Outbox) blocksAnotherSigner(queue *keyQueue, refused *write, found *inspection) bool {
+	return !refused.isSigned() && (o.config.IsOwner || found.isRegistered) &&
+		slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) })
 }
