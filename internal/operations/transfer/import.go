@@ -369,8 +369,9 @@ func readVersions(ctx context.Context, c *client.Client, batch []item) (items []
 	return items, err
 }
 
+// isUnconfirmed includes ErrUnavailable, because servers refuse calls while the aggregators do not cosign.
 func isUnconfirmed(err error) bool {
-	return errors.Is(err, client.ErrUnconfirmed) || errors.Is(err, client.ErrUnverified)
+	return errors.Is(err, client.ErrUnconfirmed) || errors.Is(err, client.ErrUnverified) || errors.Is(err, client.ErrUnavailable)
 }
 
 // retryUnconfirmed repeats an unconfirmed call for up to receiptTimeout, because the import's own writes can make the aggregators lag.
