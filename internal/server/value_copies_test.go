@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -106,5 +107,8 @@ func TestRestoredVoterServesWhileAValueIsUnavailable(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	c.blockInboundRoutes(c.replicas[:2])
 	c.waitUntilServing(restored)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	testutil.RequireNoError(t, restored.running.store.GetInventory().WaitForValue(ctx, protocol.HashBytes(makeLargeValue(key))))
 	(&session{cluster: c}).requireValue(restored, key, makeLargeValue(key))
 }

@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import type { TestContext } from "node:test";
 
 const STEP_MS = 10;
@@ -12,8 +13,11 @@ export async function runInVirtualTime(context: TestContext, task: () => Promise
   const originalNow = performance.now.bind(performance);
   performance.now = () => Date.now();
   context.after(() => (performance.now = originalNow));
-  // WebCrypto runs on another thread. Without it, signatures are verified synchronously.
+  // WebCrypto runs on another thread. Without it, signatures are verified and values are hashed synchronously.
   context.mock.method(crypto.subtle, "importKey", () => Promise.reject(new Error("WebCrypto is disabled")));
+  context.mock.method(crypto.subtle, "digest", (algorithm: string, data: Uint8Array) =>
+    Promise.resolve(Uint8Array.from(createHash(algorithm.replace("-", "")).update(data).digest()).buffer),
+  );
   const completion = task().then(() => true);
   while (!(await Promise.race([completion, new Promise((resolve) => setImmediate(resolve))]))) context.mock.timers.tick(STEP_MS);
 }
