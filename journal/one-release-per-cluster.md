@@ -25,3 +25,6 @@ New batches have a later format version and always enforce it. Only the stored s
 | Aggregators' CPU, s | 50.3; 48.3; 47.5 | 41.7; 40.2; 42.4 |
 
 The 1.4 ms that a read lost are not traced.
+
+With all rules, at `7eb70cf7`, the host was busy in four of six runs. Read p50 was 506; 14.09; 17.11 ms for the release, and 16.61; 18.74; 16.74 ms for the candidate.
+The two quiet runs, 14.09 and 16.61 ms, differ by 18%, so the target of 10% is probably missed.
