@@ -19,15 +19,25 @@ Without the members' rules, four of its first five schedules failed. The fifth g
 | A member on another branch joins its peers' overdue reports | No verdict within 6 epochs: two members report overdue, one reports `ok`, and the faulty one is silent |
 | Members post a retired log's confirmed checkpoint | An honest provider that stops at its retirement is `unverified` |
 
-## What stays open
+## A confirmation that no member holds
 
 The guess was that some member always ends up with 2f+1 cosignatures, since the members fetch each other's entries. The schedule with disk losses refuted it in 3 of the workload's first 60 seeds.
 Members 0, 1 and 2 cosign a head, member 3 was proposed another branch, and member 1 loses its disk 100 ms later, before any peer has polled it. Two cosignatures remain, and the epoch is `consistent` without the head.
 No conflicting head is confirmed. A faulty member that shows its cosignature only to the provider should have the same effect; that was not run.
 
-| Option | Assessment (none was built) |
+| Option | Assessment |
 | --- | --- |
 | A head with f+1 cosignatures is due | Closes the gap, but the members of an honest provider see the same after a restore that splits them, or after a retirement. That provider may not sign the head, and would be `unverified` |
 | A member sends its cosignature to its peers before it answers the server | Adds a round trip to every call, and a faulty member skips it |
+| A member's `ok` covers its own cosigned heads, until 2f+1 members state that they never cosign them | Not built. After a retirement at four different heads, only two members can state that about the second largest, so an honest provider gets two `ok` reports |
+| A member's `ok` covers its own cosigned heads, until it abandons them or the log is retired (chosen) | A confirmed head has f+1 honest cosigners and `consistent` needs 2f+1 `ok` reports, so one of them is missing. No new message or stored field |
 
-The gap is a known issue, and `TestAuditCoversAConfirmationThatNoMemberHolds` keeps that timing as an expected failure. The default schedule, which tests recovery, replaces the first disk 3 blocks later.
+Withholding `ok` only delays a verdict. `overdue` needs more, or two fast members and one that joins them would make slow links `unverified`: a peer's cosignature must be outside the member's log.
+Otherwise the peers fetch the entries and cosign them, and the head becomes due as a confirmed one.
+
+Two limits are inherent, because a faulty member can imitate an honest one that never cosigned the head:
+
+- A restore that splits four members two against two looks like this cheat. That log confirms nothing any more, and its epochs are `unverified`.
+- After a retirement, a head with f+1 visible cosignatures may or may not be confirmed. The verdict may omit it; the migration takes it from the last heads.
+
+The due sizes were only in memory, so a restart also opened the gap. The stored log now counts as cosigned, and stored cosignatures as due, in every undecided epoch.

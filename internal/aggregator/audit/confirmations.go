@@ -52,6 +52,7 @@ func (f *confirmations) setCosigners(cosigners *protocol.Cosigners) {
 	f.matched = slices.DeleteFunc(f.matched, func(held protocol.Cosignature) bool {
 		return held.ConfigurationSequence != cosigners.ConfigurationSequence || !f.containsHead(held.Head)
 	})
+	f.dueSizes[0] = max(f.dueSizes[0], f.getConfirmedSize()) // Stored cosignatures may be of any epoch.
 }
 
 // findCosignature returns the matched cosignature of member, or nil.
@@ -143,11 +144,16 @@ func (f *confirmations) takeOffer(checkpointSize, nowMillis uint64) []protocol.C
 
 // isLogBehind reports whether f+1 members, as many as a confirmed head has honest cosigners, have been ahead of the log for a while, or are on another branch.
 func (f *confirmations) isLogBehind(nowMillis uint64) bool {
-	aheadCount := 0
+	memberCount := f.countUnmatchedMembers(nowMillis)
+	return memberCount > 0 && memberCount > len(f.cosigners.Group)-f.cosigners.Group.Quorum()
+}
+
+// countUnmatchedMembers counts the members that have been ahead of the log for a while, or are on another branch.
+func (f *confirmations) countUnmatchedMembers(nowMillis uint64) (memberCount int) {
 	for member, awaited := range f.awaited {
 		if f.diverged&(1<<member) != 0 || (awaited != nil && nowMillis >= awaited.addedMillis+behindDelayMillis) {
-			aheadCount++
+			memberCount++
 		}
 	}
-	return aheadCount > 0 && aheadCount > len(f.cosigners.Group)-f.cosigners.Group.Quorum()
+	return memberCount
 }

@@ -128,6 +128,7 @@ type Core struct {
 	nextProbeRoundMillis, nextRetainedProofMillis uint64
 	cosigner                                      cosigner
 	confirmations                                 *confirmations
+	cosignedHeads                                 cosignedHeads
 	// peerHeads are from after this node's start.
 	peerHeads *peerHeads
 	relay     relay
@@ -150,6 +151,7 @@ func New(config Config, stored []effect.Write) (*Core, error) {
 	}
 	c.peerHeads = newPeerHeads(c.containsHead)
 	c.confirmations = &confirmations{containsHead: c.containsHead, dueSizes: map[uint64]uint64{}}
+	c.cosignedHeads = cosignedHeads{0: c.getCosignableHead()} // The stored log may have been cosigned in any epoch.
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
 	if err := c.restore(stored); err != nil {
 		return nil, err

@@ -48,11 +48,8 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 		return nil, suspension
 	}
 	state := &c.cosigner
-	size := min(c.log.Size, c.log.Checkpoint.Size+c.limits.CosignWindow)
-	if size == 0 || (state.latest != nil && state.latest.Head.Size == size) {
-		return state.latest, ""
-	}
-	if head, err := c.config.Log.HeadAt(size); c.checkLogError(err) {
+	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
+		c.cosignedHeads[c.header.epoch] = head
 		state.latest = new(state.membership.Cosign(head, state.membership.Member, c.config.Key))
 		c.confirmations.addMatched(*state.latest, c.header.epoch)
 	}

@@ -48,6 +48,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	c.pruneAfterConviction()
 	c.pruneBundles()
 	c.confirmations.mergeDueSizes(c.final.NextEpoch)
+	c.cosignedHeads.mergeDecided(c.final.NextEpoch)
 	c.confirmations.setCosigners(protocol.NewCosigners(c.ledgerID, c.config.Identity, c.getActiveConfiguration()))
 	if c.getProvidedSize() >= c.tip.LatestCommitment().Size {
 		c.deadline.endCatchUp()

@@ -37,6 +37,10 @@ func (c *Core) findOmission() omission {
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
 		return omission{reason: protocol.ReasonViewUnresolved}
 	}
+	// Without another branch, slow peers will cosign the head too, and it then becomes due.
+	if c.omitsCosignedHead(epoch, latest.Size) && (c.confirmations.countUnmatchedMembers(c.nowMillis) > 0 || c.isOverdueAtPeer(epoch)) {
+		return omission{reason: protocol.ReasonCommitmentMissing}
+	}
 	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.
 	if c.confirmations.isLogBehind(c.nowMillis) && c.isOverdueAtPeer(epoch) {
 		return omission{reason: protocol.ReasonCommitmentMissing}

@@ -46,7 +46,8 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
 	}
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
-		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize && c.canReportOK(epoch) {
+		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize &&
+			c.canReportOK(epoch) && !c.omitsCosignedHead(epoch, held.Size) {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
 		}
 	}

@@ -88,11 +88,11 @@ func (d *adversary) crashAfterMatchedView() {
 	})
 }
 
-// proposeForkToEmptyDisks starts once the members have exchanged their cosignatures.
+// proposeForkToEmptyDisks starts before or after the members have exchanged their cosignatures.
 func (d *adversary) proposeForkToEmptyDisks() {
 	w := d.world
 	w.cheater.confirmBranch(w.main, func() {
-		w.schedule(3*stepsPerSlot, func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
+		w.schedule(drawElement[uint64](w.random, 1, 3*stepsPerSlot), func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
 	})
 }
 

@@ -3,8 +3,6 @@ package deterministic
 import (
 	"math/rand/v2"
 	"testing"
-
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestEachProposalSchedule(t *testing.T) {
@@ -51,19 +49,17 @@ func TestAuditCoversAConfirmationThatNoMemberHolds(t *testing.T) {
 	w.plan.auditSchedule = &auditSchedule{name: "disk loss before the exchange of cosignatures", run: func(*adversary) {
 		w.cheater.confirmBranch(w.main, func() { w.cheater.moveToSideBranch(w.aggregators[1:3]) })
 	}}
-	var err error
-	if violation := w.run().Violation; violation != nil {
-		if err = violation; violation.Property != Confirmation || len(w.confirmedOperations) != 1 {
-			t.Fatalf("%v; expected only a verdict without the one confirmed head", violation)
-		}
+	if violation := w.run().Violation; violation != nil || len(w.confirmedOperations) != 1 {
+		t.Errorf("violation %v with %d confirmed heads; expected none with 1", violation, len(w.confirmedOperations))
 	}
-	testutil.ExpectFailure(t, err)
 }
 
 // proposalMutants each remove one rule for heads without a checkpoint or a commitment.
 var proposalMutants = map[string]mutant{
 	"cosigns_beyond_the_window":       {Rule, []patch{{auditPath + "cosign.go", "+c.limits.CosignWindow", "+c.limits.CosignWindow+1"}}},
 	"confirmed_head_is_not_due":       {Confirmation, []patch{{auditPath + "reports.go", "c.confirmations.getDueSize(epoch)", "0"}}},
+	"ok_omits_a_cosigned_head":        {Confirmation, []patch{{auditPath + "reports.go", " && !c.omitsCosignedHead(epoch, held.Size)", ""}}},
+	"cosigned_head_is_never_overdue":  {Timeliness, []patch{{auditPath + "overdue.go", "c.omitsCosignedHead(epoch, latest.Size)", "false"}}},
 	"recovery_ignores_last_heads":     {Confirmation, []patch{{auditPath + "last_heads.go", "return c.peerHeads.hasQuorum(", "return true || c.peerHeads.hasQuorum("}}},
 	"other_branch_blocks_the_verdict": {Timeliness, []patch{{auditPath + "overdue.go", "c.confirmations.isLogBehind(c.nowMillis)", "false"}}},
 	"retired_log_needs_its_servers":   {NoGuess, []patch{{auditPath + "reports.go", "c.listMissingCheckpoint()...", "c.listMissingCheckpoint()[:0]..."}}},
