@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -29,6 +30,8 @@ const (
 type Error struct {
 	Code    ErrorCode
 	Message string
+	// RetryAfter, if positive, is how long to wait before asking the same node again. A Refusal omits it.
+	RetryAfter time.Duration
 }
 
 // Errorf returns an *Error.

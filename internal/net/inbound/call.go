@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync/atomic"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -31,6 +32,7 @@ type Call struct {
 	route          *route
 	id             uint64
 	announcedBytes int
+	deadline       time.Duration // since clockOrigin, or 0 if the caller sent no timeout
 	reservedBytes  atomic.Int64
 	byteCounts     *byteCounts // has reservedBytes
 	oneWay         bool
@@ -48,6 +50,16 @@ func (c *Call) Peer() protocol.PublicKey { return c.conn.peer }
 // Context ends when the server stops or notices that the connection is closed.
 // It does not end when the caller merely abandons the call.
 func (c *Call) Context() context.Context { return c.conn.ctx }
+
+// IsExpired reports whether the timeout that the caller sent has passed.
+func (c *Call) IsExpired() bool { return c.deadline > 0 && time.Since(clockOrigin) > c.deadline }
+
+// setTimeout takes the value of framing.TimeoutHeader.
+func (c *Call) setTimeout(milliseconds string) {
+	if timeout := framing.ParseMilliseconds(milliseconds); timeout > 0 {
+		c.deadline = time.Since(clockOrigin) + timeout
+	}
+}
 
 // Respond completes the call. It copies response and never blocks. If the
 // caller has a backlog of unread responses it receives CodeOverloaded instead.
@@ -194,11 +206,11 @@ func GetRegisteredKey(ctx context.Context) (key protocol.PublicKey) {
 
 // encodeError returns the status and body that represent err on the wire.
 func encodeError(err error) (status uint16, body []byte) {
-	code, message := protocol.CodeInternal, err.Error()
+	code, retryAfter := protocol.CodeInternal, time.Duration(0)
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code >= 400 && refusal.Code <= 599 {
-		code = refusal.Code
+		code, retryAfter = refusal.Code, refusal.RetryAfter
 	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
 		code = protocol.CodeUnavailable
 	}
-	return uint16(code), []byte(message[:min(len(message), framing.MaxErrorBytes)])
+	return uint16(code), framing.EncodeRefusal(err.Error(), retryAfter)
 }

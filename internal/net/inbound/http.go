@@ -89,7 +89,7 @@ func (s *Server) serveHTTP(request *fasthttp.RequestCtx) {
 
 func setPreflightHeaders(setHeader func(name, value string)) {
 	setHeader("Access-Control-Allow-Methods", "GET, POST")
-	setHeader("Access-Control-Allow-Headers", "Content-Type")
+	setHeader("Access-Control-Allow-Headers", "Content-Type, "+framing.TimeoutHeader)
 	setHeader("Access-Control-Max-Age", "86400")
 }
 
@@ -154,6 +154,7 @@ func (c *serverConn) servePost(request *fasthttp.RequestCtx) error {
 	if err != nil {
 		return err
 	}
+	call.setTimeout(string(request.Request.Header.Peek(framing.TimeoutHeader)))
 	if body := request.RequestBodyStream(); body != nil {
 		if isTruncated, err := call.readHTTPBody(c.newProgressReader(body, c.SetReadDeadline), request.Request.Header.ContentLength()); err != nil {
 			if call.finish(); isTruncated {

@@ -87,7 +87,9 @@ func (c *serverConn) routeHTTP2Request(writer http.ResponseWriter, request *http
 	if err != nil {
 		_ = request.Body.Close()
 		status, body := encodeError(err)
-		http.Error(writer, string(body), int(status))
+		setContentType(writer.Header().Set, status)
+		writer.WriteHeader(int(status))
+		_, _ = writer.Write(body) // An error concerns this client alone.
 	}
 }
 
@@ -108,6 +110,7 @@ func (c *serverConn) serveHTTP2Mount(found *mount, writer http.ResponseWriter, r
 	found.handler.ServeHTTP(response, request)
 	if c.admitMountResponse(response.body.Len(), writer.Header().Set) != nil {
 		writer.Header().Del("Content-Length")
+		setContentType(writer.Header().Set, http.StatusTooManyRequests)
 		writer.WriteHeader(http.StatusTooManyRequests) // A body would hold the request until the client opens its flow-control window.
 		return
 	}
@@ -133,6 +136,7 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	call.setTimeout(request.Header.Get(framing.TimeoutHeader))
 	controller := http.NewResponseController(writer)
 	if _, err := call.readHTTPBody(c.newProgressReader(request.Body, controller.SetReadDeadline), int(request.ContentLength)); err != nil {
 		call.finish()

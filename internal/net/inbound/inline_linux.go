@@ -314,6 +314,9 @@ func (c *serverConn) parseInlineRequest(scratch *inlineScratch, byteCount int) (
 	if protocol.HasCode(err, protocol.CodeNotFound) {
 		return request, false // the general server normalizes the path
 	}
+	if err == nil {
+		call.setTimeout(string(header.Peek(framing.TimeoutHeader)))
+	}
 	return inlineRequest{call, err}, true
 }
 

@@ -129,6 +129,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
 	}
+	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
 	s.httpServer = s.newHTTPServer()
 	s.http2Requests = NewHTTP2Limiter(max(options.MaxConnections, maxConcurrentStreams), options.IOTimeout)
 

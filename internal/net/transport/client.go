@@ -6,7 +6,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"strings"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
@@ -140,8 +139,8 @@ func (e unattributedError) Unwrap() error { return e.error }
 func MayBeFromProxy(err error) bool { return errors.As(err, new(unattributedError)) }
 
 func newRefusal(status int, body []byte) error {
-	message := strings.ToValidUTF8(string(body[:min(len(body), framing.MaxErrorBytes)]), "?")
-	return &protocol.Error{Code: protocol.ErrorCode(status), Message: message}
+	message, retryAfter := framing.DecodeRefusal(body)
+	return &protocol.Error{Code: protocol.ErrorCode(status), Message: message, RetryAfter: retryAfter}
 }
 
 // Close closes all connections and fails current and later calls.

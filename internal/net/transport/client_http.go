@@ -33,7 +33,7 @@ func newHTTPPool(target target, options ClientOptions) *httpPool {
 func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) (response, error) {
 	var encoded []byte
 	if p.prefersOneConn && isShortCall(route, request) {
-		encoded = append(p.appendHeader(make([]byte, 0, 256+len(request)), route, len(request)), request...)
+		encoded = append(p.appendHeader(ctx, make([]byte, 0, 256+len(request)), route, len(request)), request...)
 	}
 	for isRetry := false; ; isRetry = true {
 		lease := p.acquireConn(ctx, encoded)
@@ -45,7 +45,7 @@ func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) 
 			if lease.isSent {
 				return nil
 			}
-			return p.writeRequest(lease.conn, route, request)
+			return p.writeRequest(ctx, lease.conn, route, request)
 		})
 		if !mayBeStale || !p.shouldRetry(ctx, err) {
 			return result, err
@@ -116,12 +116,12 @@ func (p *httpPool) discardResponse(conn *httpConn) {
 	p.releaseConn(conn, keepAlive && conn.socket.SetDeadline(time.Time{}) == nil)
 }
 
-func (p *httpPool) writeRequest(conn *httpConn, route string, request []byte) error {
+func (p *httpPool) writeRequest(ctx context.Context, conn *httpConn, route string, request []byte) error {
 	writer := requestWriters.Get().(*bufio.Writer)
 	defer requestWriters.Put(writer)
 	defer writer.Reset(nil)
 	writer.Reset(&conn.stream)
-	_, _ = writer.Write(p.appendHeader(writer.AvailableBuffer(), route, len(request))) // Flush reports any error
+	_, _ = writer.Write(p.appendHeader(ctx, writer.AvailableBuffer(), route, len(request))) // Flush reports any error
 	_, _ = writer.Write(request)
 	err := writer.Flush()
 	if err == nil && isShortCall(route, request) {
@@ -132,14 +132,18 @@ func (p *httpPool) writeRequest(conn *httpConn, route string, request []byte) er
 
 var requestWriters = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, framing.SmallMessageBytes) }}
 
-func (p *httpPool) appendHeader(header []byte, route string, bodyBytes int) []byte {
+func (p *httpPool) appendHeader(ctx context.Context, header []byte, route string, bodyBytes int) []byte {
 	for _, part := range [...]string{
 		"POST ", p.target.pathPrefix, route, " HTTP/1.1\r\nHost: ", p.target.hostHeader,
 		"\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: ",
 	} {
 		header = append(header, part...)
 	}
-	return append(strconv.AppendInt(header, int64(bodyBytes), 10), "\r\n\r\n"...)
+	header = strconv.AppendInt(header, int64(bodyBytes), 10)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		header = strconv.AppendInt(append(header, "\r\n"+framing.TimeoutHeader+": "...), max(time.Until(deadline).Milliseconds(), 0)+1, 10)
+	}
+	return append(header, "\r\n\r\n"...)
 }
 
 func (p *httpPool) readResponse(ctx context.Context, reader *bufio.Reader) (result response, keepAlive bool, err error) {

@@ -47,7 +47,7 @@ func (c *Client) Start(ctx context.Context, route string, request []byte) Pendin
 			break
 		}
 		if call.conn = pool.takeIdleConn(); call.conn != nil {
-			call.writeErr = pool.writeRequest(call.conn, route, request)
+			call.writeErr = pool.writeRequest(ctx, call.conn, route, request)
 		}
 	}
 	return call
