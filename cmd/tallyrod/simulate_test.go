@@ -44,9 +44,11 @@ func TestDemoConvictsAndItsFilesVerifyOffline(t *testing.T) {
 	for _, file := range files {
 		directory.runCommand("verify --genesis genesis.json verdicts/" + file.Name())
 	}
+	// If the victim's receipts are late, a conviction without the key precedes the one that the demo names.
+	convictionName := regexp.MustCompile(`conviction-\d+\.json`).FindString(output)
 	for name, patterns := range map[string][]string{
-		"epoch-0.json":      {`"outcome": ?"(c)`, `"epoch": ?(\d)`, `"root": ?"(.)`, `"signature": ?"(.)`},
-		"conviction-0.json": {`"version": ?(\d)`, `"key": ?"(.)`, `"value_hash": ?"(.)`, `"signature": ?"(.)`, `"height": ?(\d)`},
+		"epoch-0.json": {`"outcome": ?"(c)`, `"epoch": ?(\d)`, `"root": ?"(.)`, `"signature": ?"(.)`},
+		convictionName: {`"version": ?(\d)`, `"key": ?"(.)`, `"value_hash": ?"(.)`, `"signature": ?"(.)`, `"height": ?(\d)`},
 	} {
 		for _, pattern := range patterns {
 			directory.writeInputFile("tampered.json", readTamperedFile(t, filepath.Join(directory.path, "verdicts", name), pattern))
