@@ -1,10 +1,14 @@
 package inbound
 
 import (
+	"crypto/tls"
+	"io"
 	"net"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 )
 
 // SetIdleTimeout makes server close each connection that is idle for timeout. It replaces http.Server.IdleTimeout, whose timer
@@ -18,10 +22,21 @@ func SetIdleTimeout(server *http.Server, timeout time.Duration) {
 			timer.(*time.Timer).Stop()
 		}
 		if state == http.StateIdle {
-			timers.Store(conn, time.AfterFunc(timeout, func() { _ = conn.Close() }))
+			timers.Store(conn, time.AfterFunc(timeout, func() { closeIdleConn(conn) }))
 		}
 		if onStateChange != nil {
 			onStateChange(conn, state)
 		}
 	}
+}
+
+// goAwayFrame has the highest stream ID and NO_ERROR (RFC 9113, section 6.8). net/http cannot send one on a single connection.
+const goAwayFrame = "\x00\x00\x08\x07\x00\x00\x00\x00\x00" + "\x7f\xff\xff\xff\x00\x00\x00\x00"
+
+func closeIdleConn(conn net.Conn) {
+	if secured, isTLS := conn.(*tls.Conn); isTLS && secured.ConnectionState().NegotiatedProtocol == framing.ProtocolHTTP2 {
+		_ = conn.SetWriteDeadline(time.Now().Add(time.Second)) // An error concerns this client alone.
+		_, _ = io.WriteString(conn, goAwayFrame)
+	}
+	_ = conn.Close()
 }

@@ -1,6 +1,9 @@
 package inbound
 
 import (
+	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -8,6 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/net/http2"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -33,5 +39,34 @@ func TestIdleTimeoutClosesOnlyAnIdleConnection(t *testing.T) {
 			}
 			testutil.WaitUntil(t, 30*time.Second, "the connection is closed", isClosed.Load)
 		})
+	}
+}
+
+func TestIdleTimeoutSendsGoAway(t *testing.T) {
+	server := httptest.NewUnstartedServer(http.NotFoundHandler())
+	server.EnableHTTP2 = true
+	SetIdleTimeout(server.Config, 100*time.Millisecond)
+	server.StartTLS()
+	defer server.Close()
+	dialer := tls.Dialer{Config: server.Client().Transport.(*http.Transport).TLSClientConfig}
+	dialer.Config.NextProtos = []string{framing.ProtocolHTTP2}
+	conn, err := dialer.DialContext(t.Context(), "tcp", server.Listener.Addr().String())
+	testutil.RequireNoError(t, err)
+	defer conn.Close()
+	_, err = io.WriteString(conn, http2.ClientPreface)
+	framer := http2.NewFramer(conn, conn)
+	testutil.RequireNoError(t, errors.Join(err, framer.WriteSettings()))
+	for isGoAway := false; !isGoAway; {
+		frame, err := framer.ReadFrame()
+		testutil.RequireNoError(t, err)
+		_, isGoAway = frame.(*http2.GoAwayFrame)
+	}
+}
+
+func TestHTTP2RefusalHasTheRefusalHeader(t *testing.T) {
+	conn, response := &serverConn{server: &Server{}}, httptest.NewRecorder()
+	conn.routeHTTP2Request(response, httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/unknown", nil))
+	if response.Code != http.StatusNotFound || response.Header().Get(framing.RefusalHeader) != "1" {
+		t.Fatalf("status %d, header %v; expected 404 with %s", response.Code, response.Header(), framing.RefusalHeader)
 	}
 }

@@ -121,6 +121,12 @@ type Server struct {
 // Listen binds address (host:port; port 0 selects a free port).
 func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxConnections = cmp.Or(options.MaxConnections, 16384)
+	if limit := getConnectionLimit(); options.MaxConnections > limit {
+		if options.Logger != nil && !options.PeersOnly {
+			options.Logger.Warn("the descriptor limit lowers max_connections", "configured", options.MaxConnections, "effective", limit)
+		}
+		options.MaxConnections = limit
+	}
 	options.MaxCalls = cmp.Or(options.MaxCalls, 65536)
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 256<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)

@@ -1,0 +1,7 @@
+//go:build !unix
+
+package inbound
+
+import "math"
+
+func getConnectionLimit() int { return math.MaxInt32 }
