@@ -1,4 +1,4 @@
 package protocol
 
-// RoutePing takes and returns an empty message. Every node answers it at once, however loaded it is.
+// RoutePing takes and returns an empty message. Every node answers it without queueing it.
 const RoutePing = "/v1/ping"
