@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -19,14 +20,27 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const dialTimeout = 5 * time.Second
+// Each step of a dial has its own timeout.
+const (
+	// hostNameTimeout outlasts two silent nameservers of 5 s each. net.Dialer divides the remainder among the addresses.
+	hostNameTimeout = 15 * time.Second
+	// connectTimeout applies to an IP address, which has no fallback.
+	connectTimeout   = 5 * time.Second
+	handshakeTimeout = 5 * time.Second
+	// tunnelTimeout covers a proxy's own name resolution and connection attempts.
+	tunnelTimeout = time.Minute
+)
 
 // DialFunc opens a TCP connection to address (host:port).
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)
 
 // DialTCP is the default of [ClientOptions.Dial]. Calls have timeouts and streams heartbeats, so TCP keep-alive would only wake a phone's radio.
 func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{KeepAlive: -1, Timeout: hostNameTimeout}
+	if _, err := netip.ParseAddrPort(address); err == nil {
+		dialer.Timeout = connectTimeout
+	}
+	return dialer.DialContext(ctx, "tcp", address)
 }
 
 // target is a parsed endpoint.
@@ -123,8 +137,6 @@ func checkPin(state tls.ConnectionState, pinnedKey protocol.PublicKey) error {
 // dial returns the connection to use and the socket beneath it. Closing the
 // socket never blocks, whereas closing a TLS connection writes an alert.
 func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (conn, socket net.Conn, err error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
 	if t.proxy != nil {
 		socket, err = t.dialTunnel(ctx)
 	} else {
@@ -136,6 +148,8 @@ func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (c
 	if len(t.tlsConfig.Certificates) > 0 { // Only a node has one.
 		framing.ShortenRetransmissionTimeout(socket)
 	}
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	secured := tls.Client(wrapSocket(socket), t.tlsConfig)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
@@ -192,6 +206,8 @@ func (t target) dialTunnel(ctx context.Context) (_ net.Conn, err error) {
 	}
 	socket, err := t.dialSocket(ctx, getAddress(t.proxy))
 	if err == nil {
+		ctx, cancel := context.WithTimeout(ctx, tunnelTimeout)
+		defer cancel()
 		defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
 		if err = t.requestTunnel(socket); err == nil {
 			return socket, nil
