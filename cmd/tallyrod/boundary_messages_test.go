@@ -49,7 +49,7 @@ var requestTypes = map[string]wire.Message{
 	api.RouteOffer:             new(api.Offer),
 	api.RouteCompareLog:        &api.CompareRequest{Size: 1, WithPage: true},
 	protocol.RouteDiskLow:      new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
-	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty),
+	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty), protocol.RoutePing: new(wire.Empty),
 }
 
 // signedRoutes take a request that starts with a nonce.

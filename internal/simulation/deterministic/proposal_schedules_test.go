@@ -56,7 +56,7 @@ func TestAuditCoversAConfirmationThatNoMemberHolds(t *testing.T) {
 
 // proposalMutants each remove one rule for heads without a checkpoint or a commitment.
 var proposalMutants = map[string]mutant{
-	"cosigns_beyond_the_window":       {Rule, []patch{{auditPath + "cosign.go", "+c.limits.CosignWindow", "+c.limits.CosignWindow+1"}}},
+	"cosigns_beyond_the_window":       {Rule, []patch{{auditPath + "cosigned_heads.go", "+c.limits.CosignWindow", "+c.limits.CosignWindow+1"}}},
 	"confirmed_head_is_not_due":       {Confirmation, []patch{{auditPath + "reports.go", "c.confirmations.getDueSize(epoch)", "0"}}},
 	"ok_omits_a_cosigned_head":        {Confirmation, []patch{{auditPath + "reports.go", " && !c.omitsCosignedHead(epoch, held.Size)", ""}}},
 	"cosigned_head_is_never_overdue":  {Timeliness, []patch{{auditPath + "overdue.go", "c.omitsCosignedHead(epoch, latest.Size)", "false"}}},
