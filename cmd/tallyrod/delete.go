@@ -14,16 +14,23 @@ func init() { registerCommand(groupClient, newDeleteCommand) }
 
 func newDeleteCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "delete KEY",
+		Use:   "delete {KEY | --file FILE}",
 		Short: "Delete a key, verify the receipt and attest",
 		Long:  "Write a tombstone as the next version of KEY. It has the same states as any write.\nThe command fails for a key that never existed, whose name may be misspelled.\n\n" + revocationHelp,
-		Args:  cobra.ExactArgs(1),
+		Args:  cobra.MaximumNArgs(1),
 	}
 	flags := addWriteFlags(command)
 	flags.isRevocation = true
 	flags.addExpectedVersionFlag(command)
 	allowMissing := command.Flags().Bool("allow-missing", false, "write a tombstone even if the key never existed")
+	path := command.Flags().String("file", "", "delete the key on each line of this `file`, or of standard input for -; a rerun resumes")
+	command.MarkFlagsMutuallyExclusive("file", expectedVersionFlagName)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if (*path == "") == (len(arguments) == 0) {
+			return newUsageError("expected either KEY or --file FILE")
+		} else if *path != "" {
+			return runBulkDeletion(command, flags, *path, *allowMissing)
+		}
 		deletion := client.Mutation{Key: arguments[0], Delete: true}
 		if *allowMissing || command.Flags().Changed(expectedVersionFlagName) {
 			return flags.runMutation(command, deletion, writeMutation)

@@ -2,12 +2,19 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
+
+// maxListBytes admits about 800,000 publishers, or a million keys of 64 bytes.
+const maxListBytes = 64 << 20
 
 // openInput opens the file that paths names, or standard input if there is none or it is "-".
 // A read of standard input fails when the command is interrupted.
@@ -25,4 +32,16 @@ func openInput(command *cobra.Command, paths []string) (io.ReadCloser, error) {
 		writer.CloseWithError(err)
 	}()
 	return reader, nil
+}
+
+// readListText decodes UTF-8, or UTF-16 with a byte-order mark, and ends every line with LF.
+func readListText(input io.Reader) (string, error) {
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxListBytes+1))
+	if err != nil {
+		return "", err
+	} else if len(content) > maxListBytes {
+		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxListBytes)
+	}
+	// Concatenated files have a byte-order mark before each part, and Excel for Mac may end lines with CR.
+	return strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content)), nil
 }

@@ -10,14 +10,8 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/tallyrod/tallyrod/client"
 )
-
-// maxPublisherListBytes admits about 800,000 publishers.
-const maxPublisherListBytes = 64 << 20
 
 var (
 	// delimiterPattern captures the delimiter on either side of a public key.
@@ -32,16 +26,12 @@ type tableRow struct {
 	fields     []string
 }
 
-// readPublisherRows splits UTF-8 text, or UTF-16 with a byte-order mark, at the delimiter beside its first public key.
+// readPublisherRows splits input at the delimiter beside its first public key.
 func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxPublisherListBytes+1))
+	text, err := readListText(input)
 	if err != nil {
 		return nil, err
-	} else if len(content) > maxPublisherListBytes {
-		return nil, fmt.Errorf("file exceeds the limit of %d bytes", maxPublisherListBytes)
 	}
-	// Concatenated files have a byte-order mark before each part, and Excel for Mac may end lines with CR.
-	text := strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content))
 	addRow := func(lineNumber int, fields []string) {
 		for index := range fields {
 			fields[index] = strings.TrimSpace(fields[index])

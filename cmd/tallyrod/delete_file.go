@@ -1,0 +1,165 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	maxConcurrentDeletionBatches = 32
+	maxListedMissingKeys         = 20
+)
+
+// readKeyList returns the distinct keys of input, which has one on each line that is not blank.
+func readKeyList(input io.Reader) (keys []string, err error) {
+	text, err := readListText(input)
+	if err != nil {
+		return nil, err
+	}
+	for index, line := range strings.Split(text, "\n") {
+		if trimmed := strings.TrimSpace(line); trimmed == "" {
+			continue
+		} else if trimmed != line {
+			return nil, fmt.Errorf("line %d: %q starts or ends with white space; remove it, or delete that key by itself", index+1, line)
+		} else if err := protocol.ValidateKey(line); err != nil {
+			return nil, fmt.Errorf("line %d: %w", index+1, err)
+		}
+		keys = append(keys, line)
+	}
+	if len(keys) == 0 {
+		return nil, errors.New("file has no keys")
+	}
+	slices.Sort(keys)
+	return slices.Compact(keys), nil
+}
+
+// bulkDeletion is the progress and the result of 'delete --file'.
+type bulkDeletion struct {
+	DeletedCount int `json:"deleted_count"`
+	// ResumedCount counts those of DeletedCount that an earlier run with the state directory had deleted.
+	ResumedCount int               `json:"resumed_count"`
+	MissingKeys  []string          `json:"missing_keys,omitempty"`
+	State        client.WriteState `json:"state"`
+
+	allowsMissing bool
+	keyCount      int
+	// earlierWrites has each key's last write in the outbox at the start that has not failed.
+	earlierWrites map[string]client.WriteStatus
+	// mayHaveLostPuts says that a put which a migration lost could create any key.
+	mayHaveLostPuts bool
+
+	mutex    sync.Mutex
+	progress keyProgress
+	// lastWrites has the last deletion in each log. Its receipt covers the client's earlier writes.
+	lastWrites map[protocol.Hash]client.WriteResult
+}
+
+func runBulkDeletion(command *cobra.Command, flags *writeFlags, path string, allowsMissing bool) error {
+	if err := checkWaitFlag(flags.wait); err != nil {
+		return err
+	}
+	input, err := openInput(command, []string{path})
+	if err != nil {
+		return markUsageError(err)
+	}
+	defer input.Close()
+	keys, err := readKeyList(input)
+	if err != nil {
+		return newUsageError("nothing was deleted: %s: %w", path, err)
+	}
+	deletion := &bulkDeletion{State: client.WriteReceipted, allowsMissing: allowsMissing}
+	err = flags.runSession(command, func(ctx context.Context, c *client.Client) error { return deletion.deleteKeys(ctx, c, keys) })
+	if err == nil && flags.wait != string(client.WriteReceipted) {
+		printProgress(command, "receipted; waiting for a final commitment")
+		deletion.State, err = client.WriteSaved, flags.waitUntilSaved(command, slices.Collect(maps.Values(deletion.lastWrites)))
+	}
+	if err != nil {
+		return fmt.Errorf("%w\n%d of %d deletions are receipted; run the command again to resume", err, deletion.DeletedCount, len(keys))
+	}
+	missing := deletion.MissingKeys
+	slices.Sort(missing)
+	err = printResult(command, deletion, fmt.Sprintf("%d keys deleted, %d of them by an earlier run: %s", deletion.DeletedCount, deletion.ResumedCount, deletion.State))
+	if err == nil && len(missing) > 0 {
+		return fmt.Errorf("%w: %d keys never existed, so check their spelling; --json lists all: %q", client.ErrNotFound, len(missing), missing[:min(len(missing), maxListedMissingKeys)])
+	}
+	return err
+}
+
+func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []string) error {
+	defer d.progress.finish()
+	d.keyCount, d.earlierWrites, d.lastWrites = len(keys), map[string]client.WriteStatus{}, map[protocol.Hash]client.WriteResult{}
+	for _, write := range c.ListWrites() {
+		if write.State != client.WriteFailed {
+			d.earlierWrites[write.Key] = write
+		}
+	}
+	if _, err := c.Network().GetProgress(ctx); err != nil { // It finds the latest log.
+		return err
+	}
+	d.mayHaveLostPuts = c.MayHaveUnappliedWrite("") // No write in the outbox has an empty key.
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentDeletionBatches)
+	for batch := range slices.Chunk(keys, protocol.MaxRequestWrites) {
+		group.Go(func() error { return d.deleteBatch(ctx, c, batch) })
+	}
+	return group.Wait()
+}
+
+func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys []string) error {
+	queries := make([]client.Query, len(keys))
+	for index, key := range keys {
+		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
+	}
+	items, err := c.GetMany(ctx, queries)
+	if err != nil {
+		return err
+	}
+	var deletions []client.Mutation
+	var resumed []client.WriteResult
+	var missingKeys []string
+	for index, key := range keys {
+		item := &items[index]
+		switch earlier, hasEarlier := d.earlierWrites[key]; {
+		case item.Confirmed && item.Version == 0 && !d.allowsMissing && !hasEarlier && !d.mayHaveLostPuts:
+			missingKeys = append(missingKeys, key)
+		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
+			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
+		default:
+			deletions = append(deletions, client.Mutation{Key: key, Delete: true})
+		}
+	}
+	return d.countBatch(slices.Concat(resumed, c.WriteBatch(ctx, deletions)), len(resumed), missingKeys)
+}
+
+func (d *bulkDeletion) countBatch(results []client.WriteResult, resumedCount int, missingKeys []string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.ResumedCount, d.MissingKeys = d.ResumedCount+resumedCount, append(d.MissingKeys, missingKeys...)
+	for _, result := range results {
+		switch {
+		case result.Err != nil:
+			return result.Err
+		case result.Version == 1 && !d.allowsMissing:
+			d.MissingKeys = append(d.MissingKeys, result.Key)
+		default:
+			d.DeletedCount++
+		}
+		if log := result.Receipt.Log; result.Receipt.Index >= d.lastWrites[log].Receipt.Index {
+			d.lastWrites[log] = result
+		}
+	}
+	d.progress.setCount("deleting", int64(d.DeletedCount+len(d.MissingKeys)), int64(d.keyCount))
+	return nil
+}
