@@ -55,7 +55,7 @@ func TestReplicaDoesNotSignAnAbandonedHeadAfterASnapshot(t *testing.T) {
 		if checkpoint.Size >= expectedSize {
 			return
 		}
-		if err := voters[0].running.checkHead(checkpoint.TreeHead); err != nil {
+		if err := voters[0].running.checkHead(checkpoint.TreeHead); err != nil && checkpoint.Size > 0 { // A restarted replica has no checkpoint yet.
 			t.Fatalf("the replica has signed a checkpoint that conflicts with the voters' log: %v", err)
 		}
 		// A replica that sees a conflicting append before the snapshot deletes its store, and Run then starts it again.

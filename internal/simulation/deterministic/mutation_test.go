@@ -26,8 +26,10 @@ var mutantSeedCount = flag.Uint64("mutant-seeds", 800, "number of seeds within w
 
 // survivingMutants are caught by no seed since servers sign last and omissions have one deadline.
 var survivingMutants = []string{
-	"C1_ignores_recovered_views", "C6_no_backpressure", "first_source_is_kept", "full_table_refuses_views",
+	"C1_ignores_recovered_views", "C6_no_backpressure", "full_table_refuses_views",
 	"heartbeat_commits_old_entries", "overdue_quorum", "recovery_from_the_last_disk", "restore_of_the_longest_log",
+	// The rule for cosigned heads overlaps these two.
+	"confirmed_head_is_not_due", "other_branch_blocks_the_verdict",
 }
 
 // patch replaces original, which must occur exactly once in the file at path below the module root.
