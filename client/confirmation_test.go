@@ -210,8 +210,12 @@ func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
 			})
 			f.restartProcess()
 			results := make(chan client.AttestationResult, 1)
-			c := f.newClient(client.Options{Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
-			f.get(c, "key")
+			// The views of an abandoned session count as unconfirmed in the next client.
+			store := client.NewMemoryStore()
+			abandoned := f.newClient(client.Options{Store: store})
+			f.get(abandoned, "key")
+			abandoned.Abandon()
+			f.newClient(client.Options{Store: store, Clock: clock, OnAttestation: func(result client.AttestationResult) { results <- result }})
 			if delay := clock.fireTimer(t) + clock.fireTimer(t); delay.Seconds() < 18 || delay.Seconds() > test.maxSeconds {
 				t.Fatalf("attested after %s; expected 18s to %gs", delay, test.maxSeconds)
 			}

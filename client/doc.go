@@ -8,7 +8,7 @@
 // connection. [Open] creates both from client.yaml.
 //
 // A session starts with an operation and ends with an attestation, which is
-// sent at the epoch boundary, by [Client.Attest] or by [Client.Close].
+// sent once per epoch, by [Client.Attest] or by [Client.Close].
 //
 // A write is pending until the server's receipt arrives, receipted until a
 // final commitment contains it, and then saved. It stays in the outbox, with

@@ -3,7 +3,6 @@ package session_test
 import (
 	"errors"
 	"testing"
-	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -28,9 +27,7 @@ func TestScheduledDeliverySkipsLedgerOnlyIfAnHonestAggregatorMatchesEveryView(t 
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, session.Config{})
 			h.readConfirmed()
-			h.advanceClock(2 * time.Second)
-			h.FinishBoundaryQuery(h.now, h.collectRequests().BoundaryQuery, nil)
-			h.advanceClock(10 * time.Second)
+			h.advanceClock(epochDuration)
 			expectSkip := func(delivery *session.Delivery, expected bool) {
 				delivery.SetLog(h.getGenesisStatus())
 				delivery.ReceiveAcknowledgments(test.acknowledgments)
@@ -109,9 +106,7 @@ func TestReplacedGroupCoversOnlyInItsSuccessorsFirstEpoch(t *testing.T) {
 	for epoch, expected := range map[uint64]bool{1: true, 2: false} {
 		h := newHarness(t, session.Config{})
 		h.readConfirmed()
-		h.advanceClock(2 * time.Second)
-		h.FinishBoundaryQuery(h.now, h.collectRequests().BoundaryQuery, nil)
-		h.advanceClock(10 * time.Second)
+		h.advanceClock(epochDuration)
 		delivery, next := takeFirst(t, &h.collectRequests().Deliveries), h.genesis.Log
 		next.Sequence, next.FirstEpoch, next.AggregatorGroups = 1, 1, []protocol.AggregatorGroup{make(protocol.AggregatorGroup, 4)}
 		h.GetLog().Epoch, h.GetLog().Configurations = epoch, []protocol.LogConfiguration{h.genesis.Log, next}

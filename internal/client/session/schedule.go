@@ -10,7 +10,7 @@ import (
 
 // The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
 const (
-	queryDivisor     = 16 // 1.9 s: from a session's first operation to the BoundaryQuery, and the timeout of that and of a LinkQuery
+	queryDivisor     = 16 // 1.9 s: from the first unconfirmed operation to the BoundaryQuery, and the timeout of that and of a LinkQuery
 	fallbackDivisor  = 4  // 7.5 s: from the first operation to the attestation if the query fails, and between retries of either
 	earlyDivisor     = 3  // 10 s: how much a boundary may be delayed before the client attests for it again
 	maxSessionEpochs = 2  // 60 s: how long a slow or halted ledger can postpone an attestation
@@ -47,7 +47,8 @@ func SelectBoundary(ledger *protocol.LedgerParameters, answers []protocol.EpochR
 	return Boundary{Epoch: median.Epoch, Remaining: remaining, ConfigurationSequence: sequence}
 }
 
-// schedule leads a session to its attestation.
+// schedule leads a session to its attestation. The audit covers confirmed views without one, so it is due one epoch after
+// the first operation. Once a view stays unconfirmed, it is due at the next boundary (journal/attestation-by-age.md).
 //
 // Whatever the aggregators answer, a client is never more than one attestation ahead
 // of one per epoch. It uses that allowance only for a known boundary, because G2
@@ -57,6 +58,9 @@ type schedule struct {
 	dueAt     time.Duration
 	query     *BoundaryQuery
 	isPlanned bool
+	// needsBoundary says that a view has stayed unconfirmed. Until then, the client attests at dueAt without a query.
+	needsBoundary bool
+	// startedAt is the time of the first operation, or with needsBoundary that of the first unconfirmed one.
 	startedAt time.Duration
 	// dueEpoch is the epoch at whose start the attestation is planned, or 0 if the boundary is unknown.
 	dueEpoch uint64
@@ -75,7 +79,7 @@ type schedule struct {
 // startSchedule does nothing if the schedule is running.
 func (c *Core) startSchedule(now time.Duration) {
 	if s := &c.schedule; s.dueAt == Never && s.query == nil && !c.config.ManualAttestation && !c.isClosed {
-		s.startedAt, s.dueAt, s.isPlanned = now, now+c.config.Ledger.EpochDuration()/queryDivisor, false
+		s.startedAt, s.dueAt, s.dueEpoch, s.isPlanned, s.needsBoundary = now, now+c.config.Ledger.EpochDuration(), 0, false, false
 	}
 }
 
@@ -85,8 +89,11 @@ func (c *Core) stopSchedule() { c.schedule.dueAt, c.schedule.query = Never, nil 
 // the client then asks again before it attests. It also does if it is ahead of its rate.
 func (c *Core) advanceSchedule(now time.Duration) {
 	s, timeout := &c.schedule, c.config.Ledger.EpochDuration()/queryDivisor
+	if unconfirmedAt := c.findUnconfirmedTime(); !s.needsBoundary && unconfirmedAt <= now-timeout {
+		s.needsBoundary, s.startedAt = true, unconfirmedAt
+	}
 	needsRecheck := s.dueEpoch != 0 && (s.nextAttestationAt-now > timeout || (s.delayedEpoch != 0 && s.dueEpoch <= s.delayedEpoch+1))
-	if s.isPlanned && !needsRecheck {
+	if !s.needsBoundary || (s.isPlanned && !needsRecheck) {
 		c.attestIfAdmitted(now)
 		return
 	}
@@ -98,6 +105,9 @@ func (c *Core) advanceSchedule(now time.Duration) {
 // instant, 100,000 would exceed RelayTimeout, and even their timers would delay the reads of a process (journal/confirmation-cost.md).
 func (c *Core) getScheduleTime() time.Duration {
 	s, ledger := &c.schedule, c.config.Ledger
+	if unconfirmedAt := c.findUnconfirmedTime(); !s.needsBoundary && s.dueAt != Never && unconfirmedAt != Never {
+		return min(s.dueAt, unconfirmedAt+ledger.EpochDuration()/queryDivisor)
+	}
 	boundaryAt := s.knownEpochAt + time.Duration(int64(s.dueEpoch-s.knownEpoch))*ledger.EpochDuration()
 	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > s.dueAt {
 		return s.dueAt
@@ -107,6 +117,18 @@ func (c *Core) getScheduleTime() time.Duration {
 		spread /= 4 // The rest of the window is for the timeouts of the relay and the aggregators, and for the ledger.
 	}
 	return max(s.dueAt, boundaryAt+time.Duration(c.config.BoundaryOffset*float64(spread)))
+}
+
+// findUnconfirmedTime returns a lower bound of the time of the session's first unconfirmed view, or Never if it has none.
+func (c *Core) findUnconfirmedTime() time.Duration {
+	if c.confirmation.firstUnconfirmable != noOperation || len(c.state.UnlinkedViews) > 0 || c.state.RejectedCount > 0 {
+		return c.schedule.startedAt
+	}
+	earliest := Never
+	for _, view := range c.confirmation.views {
+		earliest = min(earliest, view.receivedAt)
+	}
+	return max(earliest, c.schedule.startedAt)
 }
 
 // canChangeVerdict is false if the audit covers the operations before boundaryAt without an attestation, or if the log is known to be invalid.

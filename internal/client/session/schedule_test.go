@@ -22,12 +22,20 @@ func newLedgerBoundaries(firstBoundary time.Duration) boundarySource {
 	}
 }
 
-// runSchedule reads before every tick until end, and returns the times at which attestations were signed.
+// startUnconfirmedSession leaves one view unconfirmed.
+func (h *harness) startUnconfirmedSession() {
+	h.readConfirmed()
+	h.readKey(session.PolicyBackground, "key")
+}
+
+// runSchedule runs sessions until end, and returns the times at which attestations were signed.
+// Each session has a view that stays unconfirmed until its first boundary query.
 func (h *harness) runSchedule(end time.Duration, source boundarySource, isAcknowledged bool) (signingTimes []time.Duration) {
-	for h.readConfirmed(); h.collectRequests().TickAt <= end; h.readConfirmed() {
+	for h.startUnconfirmedSession(); h.collectRequests().TickAt <= end; {
 		h.advanceClock(h.requests.TickAt - h.now)
 		if query := h.requests.BoundaryQuery; query != nil {
 			h.requests.BoundaryQuery = nil
+			h.readConfirmed()
 			h.FinishBoundaryQuery(h.now, query, source(h.now))
 		}
 		for len(h.collectRequests().Deliveries) > 0 {
@@ -37,6 +45,7 @@ func (h *harness) runSchedule(end time.Duration, source boundarySource, isAcknow
 			}
 			if h.FinishDelivery(h.now, delivery); delivery.Attestation.SignedAt == h.now {
 				signingTimes = append(signingTimes, h.now)
+				h.startUnconfirmedSession()
 			}
 		}
 	}
@@ -100,9 +109,36 @@ func TestNextSessionCoversAnAbandonedOne(t *testing.T) {
 	h.Abandon()
 	expectEqual(t, "next tick", h.collectRequests().TickAt, session.Never)
 	h.readConfirmed()
-	h.advanceClock(2 * time.Second)
-	h.FinishBoundaryQuery(h.now, h.requests.BoundaryQuery, nil)
-	h.advanceClock(6 * time.Second)
+	h.advanceClock(epochDuration)
 	expectEqual(t, "operation count", takeFirst(t, &h.requests.Deliveries).Attestation.Operations.Size, 3)
 	expectEqual(t, "next tick of an idle client", h.requests.TickAt, session.Never)
+}
+
+func TestConfirmedSessionAttestsOncePerEpochOfItsAge(t *testing.T) {
+	h := newHarness(t, session.Config{})
+	h.advanceClock(7 * time.Second)
+	for range 100 {
+		h.startUnconfirmedSession() // The next iteration confirms the view in time.
+		h.advanceClock(time.Second)
+	}
+	var signingTimes []time.Duration
+	for _, delivery := range h.requests.Deliveries {
+		signingTimes = append(signingTimes, delivery.Attestation.SignedAt)
+	}
+	expectEqual(t, "signing times", fmt.Sprint(signingTimes), "[37s 1m7s 1m37s]")
+	expectEqual(t, "boundary query", h.requests.BoundaryQuery, nil)
+}
+
+func TestLaterUnconfirmedViewMovesTheAttestationToTheBoundary(t *testing.T) {
+	h := newHarness(t, session.Config{})
+	h.readConfirmed()
+	h.advanceClock(10 * time.Second)
+	h.startUnconfirmedSession()
+	h.advanceClock(epochDuration / 16)
+	if h.requests.BoundaryQuery == nil {
+		t.Fatal("no boundary query 1/16 of an epoch after an unconfirmed view")
+	}
+	h.FinishBoundaryQuery(h.now, h.requests.BoundaryQuery, newLedgerBoundaries(15*time.Second)(h.now))
+	h.advanceClock(epochDuration)
+	expectEqual(t, "signing time", takeFirst(t, &h.requests.Deliveries).Attestation.SignedAt, 15*time.Second)
 }

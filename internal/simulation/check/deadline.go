@@ -19,7 +19,8 @@ func (c *checker) checkVerdictDeadlines(totals *keyTotals, key history.KeyHistor
 		if !operation.IsOK() || attestation == nil || isAbandoned || attestation.IsRestored {
 			continue
 		}
-		verdictIndex, hasVerdict := c.findVerdict(attestation.Epoch)
+		epoch := c.getCoveringEpoch(operation)
+		verdictIndex, hasVerdict := c.findVerdict(epoch)
 		if !hasVerdict {
 			continue
 		}
@@ -29,7 +30,7 @@ func (c *checker) checkVerdictDeadlines(totals *keyTotals, key history.KeyHistor
 			limit += c.sumLedgerDowntime(start, end) + c.sumLostSlots(start, end)
 		}
 		if end-start > limit {
-			totals.g2.addf("the verdict of epoch %d came %s after an operation; the limit is %s: key %q: %s", attestation.Epoch, end-start, limit, key.Key, describeRow(operation))
+			totals.g2.addf("the verdict of epoch %d came %s after an operation; the limit is %s: key %q: %s", epoch, end-start, limit, key.Key, describeRow(operation))
 		}
 	}
 }

@@ -65,7 +65,10 @@ func (c *checker) checkInjectedViolations(totals *keyTotals) {
 
 func (c *checker) getCoveringEpoch(operation *row) uint64 {
 	if attestation, _ := c.coverage.Find(operation); operation.IsOK() && attestation != nil {
-		return attestation.Epoch
+		if c.victims[operation.Client] { // Its log position may be on another branch.
+			return attestation.Epoch
+		}
+		return operation.FindCoveringEpoch(c.verdicts, attestation.Epoch)
 	}
 	return noEpoch
 }

@@ -99,6 +99,8 @@ type Operation struct {
 	Outcome   Outcome        `json:"outcome"`
 	// IsConfirmed says that the call returned a confirmed result.
 	IsConfirmed bool `json:"confirmed"`
+	// LogSize is the size of the log in the response.
+	LogSize uint64 `json:"log_size,omitempty"`
 	// Delay is the time from the scheduled send time to Invoked.
 	Delay time.Duration `json:"delay_ns,omitempty"`
 	// Number is the operation's position in its client's operation log, from 1.
@@ -184,6 +186,8 @@ type Verdict struct {
 	Outcome protocol.Outcome `json:"outcome"`
 	Reason  protocol.Reason  `json:"reason,omitempty"`
 	FinalRecord
+	// AuditedSize is the size of the log that a consistent verdict covers.
+	AuditedSize uint64 `json:"audited_size,omitempty"`
 	// BundledCount is the sum of the attestation counts of the verdict's bundles.
 	BundledCount uint64 `json:"bundled_attestations"`
 	LedgerWrites uint64 `json:"ledger_writes"`

@@ -32,11 +32,12 @@ var (
 	}
 )
 
-// OperationRow is an [Operation] in 48 bytes that hold no pointer.
+// OperationRow is an [Operation] in 56 bytes that hold no pointer.
 type OperationRow struct {
 	Invoked, Returned Time
 	// ValueDigest is 64 bits of the value hash, and 0 for no value.
 	ValueDigest uint64
+	LogSize     uint64
 	Client      ClientID
 	Version     uint32
 	Number      uint32
@@ -136,7 +137,7 @@ func (o *Operation) addTo(h *History, offset Time) {
 	row := OperationRow{
 		Invoked: o.Invoked + offset, Returned: o.Returned + offset, Client: o.Client, Version: o.Version,
 		Number: o.Number, delayMicros: uint32(max(0, o.Delay.Microseconds())), IsWrite: o.IsWrite, ValueDigest: digestHash(o.ValueHash),
-		Clock: o.Clock, flags: uint8(slices.Index(outcomes, o.Outcome) | slices.Index(phases, o.Phase)<<phaseShift),
+		Clock: o.Clock, LogSize: o.LogSize, flags: uint8(slices.Index(outcomes, o.Outcome) | slices.Index(phases, o.Phase)<<phaseShift),
 	}
 	if o.IsConfirmed {
 		row.flags |= confirmedFlag

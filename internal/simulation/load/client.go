@@ -200,6 +200,7 @@ func (c *Client) startOperation(scheduled history.Time) history.Operation {
 // recordRead hashes the value that the application got, and does not take the SDK's hash.
 func (c *Client) recordRead(operation history.Operation, item client.Item, err error) {
 	operation.Key, operation.Version, operation.IsConfirmed = item.Key, uint32(item.Version), err == nil && item.Confirmed
+	operation.LogSize = item.Head.Size
 	if item.Found {
 		operation.ValueHash = new(protocol.HashBytes(item.Value))
 	}
@@ -208,7 +209,7 @@ func (c *Client) recordRead(operation history.Operation, item client.Item, err e
 
 func (c *Client) recordWrite(operation history.Operation, mutation client.Mutation, result client.WriteResult) {
 	operation.IsWrite, operation.Key, operation.Version = true, mutation.Key, uint32(result.Version)
-	operation.IsConfirmed = result.Err == nil && result.Confirmed
+	operation.IsConfirmed, operation.LogSize = result.Err == nil && result.Confirmed, result.Receipt.Head.Size
 	if !mutation.Delete {
 		operation.ValueHash = new(protocol.HashBytes(mutation.Value))
 	}

@@ -172,7 +172,7 @@ func (m *monitor) recordReport(validator int, raw api.Record, observed history.T
 func (m *monitor) recordVerdict(verdict *protocol.Verdict, final history.FinalRecord) {
 	event := &history.Verdict{
 		Epoch: verdict.Epoch, Outcome: verdict.Outcome, Reason: verdict.Reason, FinalRecord: final,
-		LedgerWrites: verdict.LedgerWrites, HashCount: verdict.HashCount,
+		LedgerWrites: verdict.LedgerWrites, HashCount: verdict.HashCount, AuditedSize: verdict.Audited.Size,
 	}
 	for _, bundle := range verdict.Bundles {
 		event.BundledCount += bundle.Attestations.Size

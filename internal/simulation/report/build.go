@@ -62,6 +62,7 @@ type operationTotals struct {
 type operationCounter struct {
 	coverage *history.Coverage
 	load     history.Load
+	verdicts []history.Verdict
 	// auditTimes maps an epoch to the first report of the verdict that audits it.
 	auditTimes map[uint64]history.Time
 	// confirmedAuditEnd is when the last audited attestation was sent. The aggregators that acknowledged
@@ -70,7 +71,8 @@ type operationCounter struct {
 }
 
 func (r *Report) addOperations(h *history.History, coverage *history.Coverage, load history.Load) {
-	counter := operationCounter{coverage: coverage, load: load, auditTimes: findAuditTimes(h.ListFirstVerdicts())}
+	counter := operationCounter{coverage: coverage, load: load, verdicts: h.ListFirstVerdicts()}
+	counter.auditTimes = findAuditTimes(counter.verdicts)
 	for _, attestation := range h.Attestations {
 		if _, isAudited := counter.auditTimes[attestation.Epoch]; isAudited && !attestation.IsDirect {
 			counter.confirmedAuditEnd = max(counter.confirmedAuditEnd, attestation.Invoked)
@@ -149,7 +151,7 @@ func (c *operationCounter) countCompleted(totals *operationTotals, key *history.
 	var isAudited bool
 	switch {
 	case attestation != nil:
-		audited, isAudited = c.auditTimes[attestation.Epoch]
+		audited, isAudited = c.auditTimes[operation.FindCoveringEpoch(c.verdicts, attestation.Epoch)]
 	case c.coverage.IsConfirmed(operation):
 		isAudited = operation.Returned <= c.confirmedAuditEnd
 	case isAbandoned:

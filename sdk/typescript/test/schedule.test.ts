@@ -47,6 +47,7 @@ test("the attestation rate holds across the clients of a store", (context) =>
     const attestationCounts: number[] = [];
     for (let count = 0; count < 4; count++) {
       const client = assembleClient(failRequest, store);
+      await client.state.update(({ session }) => (session.rejectedCount = 1));
       const onSchedule = context.mock.fn();
       new Attester(client, client.confirmer, onSchedule).scheduleAttestation();
       await sleep(0.4 * client.network.epochMs);
@@ -54,4 +55,16 @@ test("the attestation rate holds across the clients of a store", (context) =>
       attestationCounts.push(onSchedule.mock.callCount());
     }
     assert.deepEqual(attestationCounts, [1, 0, 0, 1]);
+  }));
+
+test("a session without an unconfirmed view attests after one epoch, without a boundary query", (context) =>
+  runInVirtualTime(context, async () => {
+    const [transport, onSchedule] = [context.mock.fn(failRequest), context.mock.fn()];
+    const client = assembleClient(transport, new MemoryStore());
+    new Attester(client, client.confirmer, onSchedule).scheduleAttestation();
+    await sleep(0.9 * client.network.epochMs);
+    assert.deepEqual([transport.mock.callCount(), onSchedule.mock.callCount()], [0, 0]);
+    await sleep(0.2 * client.network.epochMs);
+    client.scope.cancel(new Error("the test has ended"));
+    assert.equal(onSchedule.mock.callCount(), 1);
   }));

@@ -58,23 +58,23 @@ export class Attester {
     for (const key of await this.context.state.store.listKeys(MATCHED_PREFIX)) this.#matchedKeys.set(key, true);
   }
 
-  /** Attests at the next epoch boundary, unless that is already scheduled. */
+  /** Attests when the session is due, unless that is already scheduled. */
   scheduleAttestation(): void {
     const { context } = this;
     if (this.#isScheduled) return;
     this.#isScheduled = true;
-    const attestAtBoundary = async () => {
+    const attestWhenDue = async () => {
       // A failing store must not keep the views from the audit, so the schedule does not wait for it.
       const { state, network } = context;
       runDetached(state.store.get(SCHEDULE_KEY).then((stored) => restoreSchedule(this.#schedule, stored, network.epochMs)));
-      await waitUntilDue(context, this.#schedule);
+      await waitUntilDue(context, this.#schedule, () => this.#findUnconfirmedTime());
       runDetached(state.update((_, changes) => changes.set(SCHEDULE_KEY, encodeSchedule(this.#schedule))));
       await this.#spreadAttestation();
       await this.#linkViews(context.scope);
       this.#isScheduled = false;
       this.attestInBackground(true, true);
     };
-    runDetached(attestAtBoundary());
+    runDetached(attestWhenDue());
   }
 
   /** Attests now. What fails stays in the outbox and is retried. `isScheduled` is that of {@link Delivery}. */
@@ -87,6 +87,16 @@ export class Attester {
   async linkAndAttest(scope: Scope): Promise<AttestationResult[]> {
     await this.#linkViews(scope);
     return this.#attest(scope);
+  }
+
+  /** A stored view that is neither confirmed nor pending, such as that of an earlier client, may have any age. */
+  #findUnconfirmedTime(): number {
+    const { views, unlinkedViews, rejectedCount } = this.context.state.getLastWritten().session;
+    const pending = this.confirmer.listViews();
+    const hasUnknownView = views.some(
+      ({ checkpoint }) => !this.confirmer.isConfirmed(checkpoint) && !pending.some(({ extension }) => extension.size >= checkpoint.size),
+    );
+    return hasUnknownView || unlinkedViews.length > 0 || rejectedCount > 0 ? 0 : Math.min(...pending.map(({ receivedAt }) => receivedAt));
   }
 
   /** Waits for a random time after the boundary, but only while the session has one view, which is confirmed. */

@@ -37,6 +37,8 @@ export interface PendingView {
   receipts: KeptReceipt[];
   /** An `idle` view has made no request. An `ended` one stays unconfirmed, unless a later view that extends it is confirmed. */
   step: "idle" | "provider" | "aggregators" | "ended" | "confirmed";
+  /** The time of the earliest operation under the view. */
+  receivedAt: number;
   providerAt: number;
   queryAt: number;
   /** Is called when the steps end, with the error that fails the calls that wait. */
@@ -98,6 +100,7 @@ export class Confirmer {
       ...view,
       receipts,
       extension: view.checkpoint,
+      receivedAt: Math.min(performance.now(), ...replaced.map(({ receivedAt }) => receivedAt)),
       step: view.isAwaited || hasAskedProvider ? "provider" : "idle",
       providerAt:
         receipts.length >= URGENT_RECEIPT_COUNT ? 0 : Math.min(startAt + PROVIDER_DELAY_MS, ...idle.map(({ providerAt }) => providerAt)),

@@ -8,7 +8,7 @@ import type { Context } from "./context.js";
 import { RELAY_TIMEOUT_MS } from "./network.js";
 
 // The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
-/** 1.9 s: from a session's first operation to the boundary query, and the query's timeout. */
+/** 1.9 s: from the first unconfirmed operation to the boundary query, and the query's timeout. */
 const QUERY_FRACTION = 1 / 16;
 /** 7.5 s: from the first operation to the attestation if the query fails, and between retries. */
 export const FALLBACK_FRACTION = 1 / 4;
@@ -170,14 +170,32 @@ export function admitAttestation(schedule: ScheduleState, epoch: number | undefi
   return 0;
 }
 
-/** Returns when the session that starts with this call is due to attest, and updates `schedule`. */
-export async function waitUntilDue(context: Context, schedule: ScheduleState): Promise<void> {
+/**
+ * Returns when the session that starts with this call is due to attest, and updates `schedule`. The audit covers confirmed views
+ * without an attestation, so that is after one epoch. Once a view stays unconfirmed, it is at the next boundary.
+ * `findUnconfirmedTime` returns a lower bound of the time of the first unconfirmed view, or Infinity.
+ */
+export async function waitUntilDue(context: Context, schedule: ScheduleState, findUnconfirmedTime: () => number): Promise<void> {
   const { epochMs } = context.network;
   const startedAt = performance.now();
-  for (let delayMs = epochMs * QUERY_FRACTION; delayMs > 0;) {
-    await context.scope.sleep(delayMs);
+  for (let now = startedAt, unconfirmedAt = Infinity, dueAt = now + epochMs; ;) {
+    await context.scope.sleep(Math.min(dueAt, Math.min(now, unconfirmedAt) + epochMs * QUERY_FRACTION) - now);
+    now = performance.now();
+    unconfirmedAt = Math.max(startedAt, findUnconfirmedTime());
+    if (now >= unconfirmedAt + epochMs * QUERY_FRACTION) return waitForAdmittedBoundary(context, unconfirmedAt, schedule);
+    if (now < dueAt) continue;
+    const delayMs = admitAttestation(schedule, undefined, now, epochMs);
+    if (delayMs === 0) return;
+    dueAt = now + delayMs;
+  }
+}
+
+async function waitForAdmittedBoundary(context: Context, startedAt: number, schedule: ScheduleState): Promise<void> {
+  for (;;) {
     const epoch = await waitForBoundary(context, startedAt, schedule);
-    delayMs = admitAttestation(schedule, epoch, performance.now(), epochMs);
+    const delayMs = admitAttestation(schedule, epoch, performance.now(), context.network.epochMs);
+    if (delayMs === 0) return;
+    await context.scope.sleep(delayMs);
   }
 }
 
