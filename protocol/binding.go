@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -30,29 +31,44 @@ func codeWriteNonce(c *wire.Codec, nonce *uint64) {
 
 // GetBinding returns the binding of a new write.
 func (l *Log) GetBinding() Binding {
-	if l.WriteNonce == 0 {
+	nonce := cmp.Or(l.activationNonce, l.WriteNonce)
+	if nonce == 0 {
 		return Binding{}
 	}
-	return Binding{Nonce: l.WriteNonce, OriginGeneration: l.Generation}
+	return Binding{Nonce: nonce, OriginGeneration: l.Generation}
 }
 
-// A WriteNonce is a number from 1 to 2^48, plus 2^48 times the number of the directly preceding logs whose confirmed writes the initial state has.
+// A WriteNonce is a number from 1 to 2^48, plus 2^48 times the number of the directly preceding logs whose confirmed writes the initial state has,
+// plus 2^52 for entry format 2.
 const (
-	writeNonceBits  = 48
-	maxKeptLogCount = 15
+	writeNonceBits   = 48
+	maxKeptLogCount  = 15
+	format2NonceFlag = (maxKeptLogCount + 1) << writeNonceBits
 )
+
+// HasFormat2 reports whether a write with b has entry format 2, and so may name a predecessor.
+func (b Binding) HasFormat2() bool { return b.Nonce > format2NonceFlag }
+
+// StartsWithFormat2 reports whether the log has entry format 2 without an activation.
+func (d *LogDescriptor) StartsWithFormat2() bool { return d.WriteNonce > format2NonceFlag }
+
+func deriveNonce(statement []byte) uint64 {
+	digest := HashBytes(statement)
+	return 1 + binary.BigEndian.Uint64(digest[:])>>(64-writeNonceBits)
+}
 
 // DeriveWriteNonce returns the WriteNonce of the successor of d. ledgerID distinguishes clusters that share a name and an owner.
 func (d *LogDescriptor) DeriveWriteNonce(ledgerID Hash, keepsConfirmedWrites bool) uint64 {
-	digest := HashBytes(Statement("write nonce", &ledgerID, Uint(d.Generation+1)))
-	nonce := 1 + binary.BigEndian.Uint64(digest[:])>>(64-writeNonceBits)
+	nonce := deriveNonce(Statement("write nonce", &ledgerID, Uint(d.Generation+1)))
 	if keepsConfirmedWrites {
 		nonce += min(d.countKeptLogs()+1, maxKeptLogCount) << writeNonceBits
 	}
 	return nonce
 }
 
-func (d *LogDescriptor) countKeptLogs() uint64 { return (max(d.WriteNonce, 1) - 1) >> writeNonceBits }
+func (d *LogDescriptor) countKeptLogs() uint64 {
+	return (max(d.WriteNonce, 1) - 1) >> writeNonceBits & maxKeptLogCount
+}
 
 // KeepsConfirmedWrites reports whether the owner states that the log starts with every confirmed write of that earlier generation.
 func (d *LogDescriptor) KeepsConfirmedWrites(generation uint64) bool {
@@ -61,9 +77,9 @@ func (d *LogDescriptor) KeepsConfirmedWrites(generation uint64) bool {
 
 // CheckBinding returns an error with CodeForbidden if write was signed for another log.
 func (l *Log) CheckBinding(write *Write) error {
-	if write.Binding.Nonce != l.WriteNonce {
+	if expected := l.GetBinding().Nonce; write.Binding.Nonce != expected {
 		return Errorf(CodeForbidden, "write of key %q has write nonce %d; generation %d expects %d, so it is signed for another log or by a client of an earlier release",
-			write.Key, write.Binding.Nonce, l.Generation, l.WriteNonce)
+			write.Key, write.Binding.Nonce, l.Generation, expected)
 	}
 	return nil
 }

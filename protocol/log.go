@@ -26,7 +26,7 @@ type LogDescriptor struct {
 	// InitialStateRoot is the state before entry 0; zero for an empty directory.
 	InitialStateRoot Hash `json:"initial_state_root"`
 	// WriteNonce is in the Binding of each write of this log, so that no write of another log is valid in it.
-	// It is 0 in a directory's first log, and in a successor that an earlier release has prepared.
+	// It is 0 only in a log of an earlier release.
 	WriteNonce uint64 `json:"write_nonce,omitempty" sample:"-"`
 }
 
@@ -79,6 +79,8 @@ type Log struct {
 	// Origin is the first line of each checkpoint: the directory name, "/" and the log ID.
 	Origin string
 	Cache  *SignatureCache
+	// activationNonce replaces WriteNonce in the result of Activate.
+	activationNonce uint64
 }
 
 // NewLog derives the identifiers of descriptor. cache may be nil.

@@ -32,8 +32,10 @@ type Write struct {
 	// Version is the key's previous version plus 1. A key never written has version 0.
 	Version   uint64 `json:"version"`
 	Tombstone bool   `json:"tombstone"`
-	// Binding is zero in a directory's first log.
+	// Binding is zero in a log without a write nonce.
 	Binding Binding `json:"binding,omitzero" sample:"-"`
+	// Predecessor, unless it is zero, is the ComputeChainHash of the only record that the write may replace. It needs entry format 2.
+	Predecessor Hash `json:"predecessor,omitzero" sample:"-"`
 	// ValueHash is the SHA-256 of the value, and zero for a tombstone.
 	ValueHash Hash `json:"value_hash"`
 	// RegistrationVersion is the version of the publisher's registration, and 0 if the owner signs.
@@ -54,9 +56,9 @@ func (w *Write) codeSigned(c *wire.Codec) {
 	w.Signer.Code(c)
 }
 
-// codeFlags codes Tombstone and Binding.
+// codeFlags codes Tombstone, Binding and Predecessor. Higher flags are reserved.
 func (w *Write) codeFlags(c *wire.Codec) {
-	const tombstoneFlag, bindingFlag = 1, 2
+	const tombstoneFlag, bindingFlag, predecessorFlag = 1, 2, 4
 	flags := 0
 	if w.Tombstone {
 		flags |= tombstoneFlag
@@ -64,13 +66,29 @@ func (w *Write) codeFlags(c *wire.Codec) {
 	if w.Binding != (Binding{}) {
 		flags |= bindingFlag
 	}
-	if flags = c.Count(flags, tombstoneFlag|bindingFlag); c.Decoding() {
-		w.Tombstone, w.Binding = flags&tombstoneFlag != 0, Binding{}
+	if w.Predecessor != (Hash{}) {
+		flags |= predecessorFlag
+	}
+	if flags = c.Count(flags, tombstoneFlag|bindingFlag|predecessorFlag); c.Decoding() {
+		w.Tombstone, w.Binding, w.Predecessor = flags&tombstoneFlag != 0, Binding{}, Hash{}
 	}
 	if flags&bindingFlag != 0 {
 		w.Binding.Code(c)
 	}
+	if flags&predecessorFlag != 0 {
+		codePredecessor(c, &w.Predecessor, w.Binding)
+	}
 }
+
+func codePredecessor(c *wire.Codec, predecessor *Hash, binding Binding) {
+	if predecessor.Code(c); c.Decoding() && (*predecessor == Hash{} || !binding.HasFormat2()) {
+		c.Failf("predecessor is %s with write nonce %d; expected a nonzero hash and entry format 2", *predecessor, binding.Nonce)
+	}
+}
+
+// ComputeChainHash returns the Predecessor of a write that follows w. It covers every field
+// except Signature, so a client can build a chain before it signs any write of it.
+func (w *Write) ComputeChainHash() Hash { return wire.Transform(Layout(w.codeSigned), HashBytes) }
 
 // Code implements wire.Message.
 func (w *Write) Code(c *wire.Codec) {
@@ -191,29 +209,35 @@ type Endorsement struct {
 	OperationID OperationID
 	Signature   Signature
 	Binding     Binding `sample:"-"`
+	Predecessor Hash    `sample:"-"`
 }
 
 // GetEndorsement returns the endorsement that the registration w gives.
 func (w *Write) GetEndorsement() Endorsement {
-	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding}
+	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding, Predecessor: w.Predecessor}
 }
 
 // codeEndorsement codes an endorsement that may be nil.
 func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
-	const absent, unbound, bound = 0, 1, 2
+	const absent, unbound, bound, chained = 0, 1, 2, 3
 	kind := bound
 	if *endorsement == nil {
 		kind = absent
 	} else if (*endorsement).Binding == (Binding{}) {
 		kind = unbound
+	} else if (*endorsement).Predecessor != (Hash{}) {
+		kind = chained
 	}
-	if kind = c.Count(kind, bound); kind == absent {
+	if kind = c.Count(kind, chained); kind == absent {
 		return
 	} else if c.Decoding() {
 		*endorsement = new(Endorsement)
 	}
-	if kind == bound {
+	if kind >= bound {
 		(*endorsement).Binding.Code(c)
+	}
+	if kind == chained {
+		codePredecessor(c, &(*endorsement).Predecessor, (*endorsement).Binding)
 	}
 	c.Fixed((*endorsement).OperationID[:])
 	(*endorsement).Signature.Code(c)
@@ -226,7 +250,7 @@ func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
 	if registrationKey, delegable := GetRegistrationKey(record.Key); delegable && endorsement != nil {
 		registration = &Write{
 			Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
-			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature, Binding: endorsement.Binding,
+			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature, Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
 		}
 		if err := l.VerifyWriteSignature(registration); err != nil {
 			return err

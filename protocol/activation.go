@@ -1,0 +1,53 @@
+package protocol
+
+// ActivationKey holds the record that activates entry format 2 in a log that started with format 1.
+// ValidateKey refuses it, so no write of format 1 has it.
+const ActivationKey = "\x00format"
+
+// ValidateRecordKey accepts the keys that a state can have: those of ValidateKey, and ActivationKey.
+func ValidateRecordKey(key string) error {
+	if key == ActivationKey {
+		return nil
+	}
+	return ValidateKey(key)
+}
+
+// NewActivation returns the unsigned write that activates entry format 2 in l, which ledgerID audits.
+// Its Binding is that of every later write.
+func (l *Log) NewActivation(ledgerID Hash) *Write {
+	return l.buildActivation(deriveNonce(Statement("activation nonce", &ledgerID, &l.ID)) + format2NonceFlag)
+}
+
+// buildActivation signs the log ID through OperationID. It is a tombstone, so that no node needs a value.
+func (l *Log) buildActivation(nonce uint64) *Write {
+	digest := HashBytes(Statement("activation", &l.ID))
+	return &Write{
+		Key: ActivationKey, Version: 1, Tombstone: true, Binding: Binding{Nonce: nonce, OriginGeneration: l.Generation},
+		OperationID: OperationID(digest[:]), Signer: l.Owner,
+	}
+}
+
+// IsActivation reports whether record, which may be nil, activates entry format 2 in l. It does not verify the signature.
+func (l *Log) IsActivation(record *Write) bool {
+	if record == nil || record.Key != ActivationKey || l.StartsWithFormat2() || !record.Binding.HasFormat2() {
+		return false
+	}
+	expected := l.buildActivation(record.Binding.Nonce)
+	expected.Signature = record.Signature
+	return *record == *expected
+}
+
+// Activate returns l as it is in a state whose verified record at ActivationKey is record, which may be nil.
+// The result signs and checks writes with that state's Binding.
+func (l *Log) Activate(record *Write) *Log {
+	nonce := uint64(0)
+	if l.IsActivation(record) {
+		nonce = record.Binding.Nonce
+	}
+	if nonce == l.activationNonce {
+		return l
+	}
+	activated := *l
+	activated.activationNonce = nonce
+	return &activated
+}
