@@ -244,7 +244,7 @@ func applyWrites(log *protocoltest.Log, request *protocol.WriteRequest) *protoco
 	for _, submitted := range request.Writes {
 		write := &submitted.Write
 		registrationKey, _ := protocol.GetRegistrationKey(write.Key)
-		err := log.CheckWrite(write, log.Records[write.Key].GetVersion(), log.Records[registrationKey])
+		err := log.CheckWrite(write, log.Records[write.Key].GetVersion(), log.Records[write.Key].Hash(), log.Records[registrationKey])
 		if err == nil {
 			err = submitted.CheckValue()
 		}

@@ -51,3 +51,16 @@ func (l *Log) Activate(record *Write) *Log {
 	activated.activationNonce = nonce
 	return &activated
 }
+
+// BeforeFormat2 returns l as the ledger judges it before rules version 4, when no log can have an activation.
+// An entry of format 2 then convicts without InvalidEntry.Activation.
+func (l *Log) BeforeFormat2() *Log {
+	earlier := *l
+	earlier.precedesFormat2 = true
+	return &earlier
+}
+
+// NeedsFormat2 reports whether e is invalid for a verifier that cannot decode entry format 2.
+func (e *Evidence) NeedsFormat2() bool {
+	return (e.InvalidEntry != nil && e.InvalidEntry.Activation != nil) || e.containsWrite(func(write *Write) bool { return write.Predecessor != Hash{} })
+}

@@ -86,6 +86,11 @@ func (l *Log) CheckBinding(write *Write) error {
 
 // NeedsBindings reports whether e is invalid for a verifier that cannot decode a Binding.
 func (e *Evidence) NeedsBindings() bool {
+	return e.containsWrite(func(write *Write) bool { return write.Binding.Nonce != 0 })
+}
+
+// containsWrite reports whether matches is true for a write that a verifier of e must decode.
+func (e *Evidence) containsWrite(matches func(*Write) bool) bool {
 	served, current := e.Observations()
 	if e.Rollback != nil {
 		served = &e.Rollback.Answer
@@ -103,6 +108,6 @@ func (e *Evidence) NeedsBindings() bool {
 		}
 		proofs = append(proofs, invalid.Key, invalid.Registration)
 	}
-	isBound := func(write *Write) bool { return write != nil && write.Binding.Nonce != 0 }
-	return slices.ContainsFunc(writes, isBound) || slices.ContainsFunc(proofs, func(proof *StateProof) bool { return proof != nil && isBound(proof.Record) })
+	isMatch := func(write *Write) bool { return write != nil && matches(write) }
+	return slices.ContainsFunc(writes, isMatch) || slices.ContainsFunc(proofs, func(proof *StateProof) bool { return proof != nil && isMatch(proof.Record) })
 }

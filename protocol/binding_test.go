@@ -19,11 +19,11 @@ func TestWriteIsValidInOneLogAndItsRecordInAllLaterOnes(t *testing.T) {
 	for range 2 {
 		log.Register("acme")
 		registration, write := log.Records["_publishers/acme"], log.NewWrite("acme", "acme/key", []byte("value"))
-		if err := log.CheckWrite(write, 0, registration); err != nil {
+		if err := log.CheckWrite(write, 0, protocol.Hash{}, registration); err != nil {
 			t.Fatal(err)
 		}
 		startSuccessor(log)
-		if err := log.CheckWrite(write, 0, registration); !protocol.HasCode(err, protocol.CodeForbidden) {
+		if err := log.CheckWrite(write, 0, protocol.Hash{}, registration); !protocol.HasCode(err, protocol.CodeForbidden) {
 			t.Errorf("generation %d judges a write of its predecessor as %v", log.Generation, err)
 		}
 		var result protocol.ReadResult

@@ -21,6 +21,8 @@ type InvalidEntry struct {
 	// and Registration if GetRegistrationKey names one.
 	Key          *StateProof `json:"key,omitempty"`
 	Registration *StateProof `json:"registration,omitempty"`
+	// Activation proves ActivationKey under that root, and so the entry's format. A log that starts with format 2 needs none.
+	Activation *StateProof `json:"activation,omitempty" sample:"-"`
 }
 
 // NewInvalidEntry returns the evidence against the encoded entry at index under proposal, without its proofs.
@@ -36,7 +38,21 @@ func (e *InvalidEntry) Code(c *wire.Codec) {
 	CodeEntryBytes(c, &e.Entry)
 	e.Proof.Code(c)
 	wire.Optional(c, &e.Key)
-	wire.Optional(c, &e.Registration)
+	proofs, flags := []**StateProof{&e.Registration, &e.Activation}, 0
+	for bit, proof := range proofs {
+		if *proof != nil {
+			flags |= 1 << bit
+		}
+	}
+	flags = c.Count(flags, 1<<len(proofs)-1)
+	for bit, proof := range proofs {
+		if flags&(1<<bit) != 0 {
+			if c.Decoding() {
+				*proof = new(StateProof)
+			}
+			(*proof).Code(c)
+		}
+	}
 }
 
 func (*InvalidEntry) getKind() string { return "invalid_entry" }
@@ -64,8 +80,11 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 	}
 	expectedRoot := previousRoot
 	if write := entry.Write; write != nil {
-		// This needs no state proof, since such an entry is malformed for a verifier that cannot decode a Binding.
-		if violation := log.CheckBinding(write); violation != nil {
+		if log, err = e.verifyFormat(log, write, previousRoot); err != nil {
+			return "", err
+		}
+		// This needs no other state proof, since such an entry is malformed for a verifier that cannot decode a Binding.
+		if violation := log.CheckBinding(write); violation != nil && (e.Activation == nil || !log.IsActivation(write)) {
 			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
 		}
 		registration, err := e.verifyStateProofs(write.Key, previousRoot)
@@ -74,7 +93,7 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 		}
 		violation := log.VerifyWriteSignature(write)
 		if violation == nil {
-			violation = log.CheckWrite(write, e.Key.Record.GetVersion(), registration)
+			violation = log.CheckWrite(write, e.Key.Record.GetVersion(), e.Key.Record.Hash(), registration)
 		}
 		if violation != nil {
 			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
@@ -85,6 +104,17 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 		return "", fmt.Errorf("entry %d is valid", e.Index)
 	}
 	return fmt.Sprintf("the entry has state root %s; its transition gives %s", entry.StateRoot, expectedRoot), nil
+}
+
+// verifyFormat returns log as it is at stateRoot. A write of format 1 needs no proof, because it is invalid after an activation too.
+func (e *InvalidEntry) verifyFormat(log *Log, write *Write, stateRoot Hash) (*Log, error) {
+	if e.Activation != nil {
+		return log.Activate(e.Activation.Record), e.Activation.Verify(stateRoot, ActivationKey)
+	}
+	if write.Binding.HasFormat2() && !log.StartsWithFormat2() && !log.precedesFormat2 {
+		return nil, errors.New("the state proof of the log's entry format is missing")
+	}
+	return log.Activate(nil), nil
 }
 
 // verifyPosition checks that both entries are under the checkpoint and returns the state root before Entry.

@@ -81,6 +81,8 @@ type Log struct {
 	Cache  *SignatureCache
 	// activationNonce replaces WriteNonce in the result of Activate.
 	activationNonce uint64
+	// precedesFormat2 is set in the result of BeforeFormat2.
+	precedesFormat2 bool
 }
 
 // NewLog derives the identifiers of descriptor. cache may be nil.

@@ -34,7 +34,7 @@ type Write struct {
 	Tombstone bool   `json:"tombstone"`
 	// Binding is zero in a log without a write nonce.
 	Binding Binding `json:"binding,omitzero" sample:"-"`
-	// Predecessor, unless it is zero, is the ComputeChainHash of the only record that the write may replace. It needs entry format 2.
+	// Predecessor, unless it is zero, is the Hash of the only record that the write may replace. It needs entry format 2.
 	Predecessor Hash `json:"predecessor,omitzero" sample:"-"`
 	// ValueHash is the SHA-256 of the value, and zero for a tombstone.
 	ValueHash Hash `json:"value_hash"`
@@ -86,18 +86,19 @@ func codePredecessor(c *wire.Codec, predecessor *Hash, binding Binding) {
 	}
 }
 
-// ComputeChainHash returns the Predecessor of a write that follows w. It covers every field
-// except Signature, so a client can build a chain before it signs any write of it.
-func (w *Write) ComputeChainHash() Hash { return wire.Transform(Layout(w.codeSigned), HashBytes) }
-
 // Code implements wire.Message.
 func (w *Write) Code(c *wire.Codec) {
 	w.codeSigned(c)
 	w.Signature.Code(c)
 }
 
-// Hash returns the record hash that the state trie stores.
-func (w *Write) Hash() Hash { return wire.Transform(w, HashBytes) }
+// Hash returns the record hash that the state trie stores, or zero if w is nil.
+func (w *Write) Hash() Hash {
+	if w == nil {
+		return Hash{}
+	}
+	return wire.Transform(w, HashBytes)
+}
 
 // GetVersion returns the version of a record, or 0 if w is nil.
 func (w *Write) GetVersion() uint64 {
@@ -162,25 +163,44 @@ func (l *Log) VerifyWriteSignature(write *Write) error {
 }
 
 // CheckWrite is the transition rule for a write, apart from its signature,
-// which callers may verify in batches. currentVersion is the key's version and
-// registration is the record at GetRegistrationKey(write.Key), or nil.
+// which callers may verify in batches. currentVersion and currentHash are those of the key's record, and
+// registration is the record at GetRegistrationKey(write.Key), or nil. l is the result of Activate for that state.
 // The error has CodeInvalid, CodeForbidden, or CodeConflict for a version out of order.
-func (l *Log) CheckWrite(write *Write, currentVersion uint64, registration *Write) error {
-	if err := l.CheckBinding(write); err != nil {
-		return err
-	}
-	if err := l.CheckRecord(write, registration); err != nil {
+func (l *Log) CheckWrite(write *Write, currentVersion uint64, currentHash Hash, registration *Write) error {
+	if err := l.CheckAuthorization(write, registration); err != nil {
 		return err
 	}
 	if write.Version != currentVersion+1 {
 		return Errorf(CodeConflict, "write of key %q has version %d; expected %d", write.Key, write.Version, currentVersion+1)
 	}
+	if !write.CanReplace(currentHash) {
+		return Errorf(CodeConflict, "write of key %q names predecessor %s; version %d is record %s", write.Key, write.Predecessor, currentVersion, currentHash)
+	}
 	return nil
+}
+
+// CanReplace reports whether w names no predecessor, or the record with recordHash.
+func (w *Write) CanReplace(recordHash Hash) bool {
+	return w.Predecessor == Hash{} || w.Predecessor == recordHash
+}
+
+// CheckAuthorization is the part of CheckWrite that does not depend on the key's record.
+func (l *Log) CheckAuthorization(write, registration *Write) error {
+	if l.IsActivation(write) {
+		return nil
+	}
+	if write.Key == ActivationKey {
+		return Errorf(CodeInvalid, "write of key %q is not the activation of log %s", write.Key, l.ID)
+	}
+	if err := l.CheckBinding(write); err != nil {
+		return err
+	}
+	return l.CheckRecord(write, registration)
 }
 
 // CheckRecord is the part of CheckWrite that also holds for a record of an earlier log: its key and its signer.
 func (l *Log) CheckRecord(record, registration *Write) error {
-	if err := ValidateKey(record.Key); err != nil {
+	if err := ValidateRecordKey(record.Key); err != nil {
 		return Errorf(CodeInvalid, "%v", err)
 	}
 	return l.checkSigner(record, registration)

@@ -116,7 +116,13 @@ func (a audit) applyEvidence(evidence *protocol.Evidence) error {
 	if !a.HasRulesVersion(4) && a.log.NeedsProposals(evidence) {
 		return errors.New("evidence without a signed checkpoint needs rules version 4")
 	}
-	if err := a.log.VerifyEvidence(evidence); err != nil {
+	log := a.log
+	if !a.HasRulesVersion(4) {
+		if log = log.BeforeFormat2(); evidence.NeedsFormat2() {
+			return errors.New("evidence of entry format 2 needs rules version 4")
+		}
+	}
+	if err := log.VerifyEvidence(evidence); err != nil {
 		return err
 	}
 	if a.EpochConvictionCount == a.limits.ConvictionsPerEpoch {

@@ -22,7 +22,7 @@ func checkNamesakes(generation uint64) error {
 		logs = append(logs, protocol.NewLog(descriptor, nil))
 	}
 	write := &protocol.Write{Key: "key", Version: 1, Tombstone: true}
-	if logs[0].SignWrite(write, protocoltest.NewKey("owner")); errors.Join(logs[1].VerifyWriteSignature(write), logs[1].CheckWrite(write, 0, nil)) == nil {
+	if logs[0].SignWrite(write, protocoltest.NewKey("owner")); errors.Join(logs[1].VerifyWriteSignature(write), logs[1].CheckWrite(write, 0, protocol.Hash{}, nil)) == nil {
 		return errors.New("a write of one cluster is valid in the other")
 	}
 	return nil
@@ -38,7 +38,7 @@ func TestSuccessorOfAnEarlierReleaseRefusesLostWrites(t *testing.T) {
 	protocol.NewLog(descriptor, nil).SignWrite(lost, protocoltest.NewKey("owner"))
 	descriptor.Generation++
 	var err error
-	if successor := protocol.NewLog(descriptor, nil); errors.Join(successor.VerifyWriteSignature(lost), successor.CheckWrite(lost, 2, nil)) == nil {
+	if successor := protocol.NewLog(descriptor, nil); errors.Join(successor.VerifyWriteSignature(lost), successor.CheckWrite(lost, 2, protocol.Hash{}, nil)) == nil {
 		err = errors.New("a write of the previous log is valid in the successor")
 	}
 	testutil.ExpectFailure(t, err)

@@ -189,7 +189,8 @@ func (r *replica) isAuthorized(write *protocol.Write) bool {
 	if key, isDelegable := protocol.GetRegistrationKey(write.Key); isDelegable && r.store.Read(key, &registration) != nil {
 		return false
 	}
-	return r.log.CheckWrite(write, write.Version-1, registration.Proof.Record) == nil
+	log, err := r.store.GetActiveLog()
+	return err == nil && log.CheckAuthorization(write, registration.Proof.Record) == nil
 }
 
 // canFollow reports whether the version of write and the quota allow it after earlier, in this replica's current state.

@@ -67,7 +67,7 @@ func CheckRequest(log *protocol.Log, request *api.StageRequest, state NodeState)
 	if err := log.VerifyWriteSignature(write); err != nil {
 		return pin, protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
-	if err := log.CheckWrite(write, write.Version-1, state.Registration); err != nil {
+	if err := log.CheckAuthorization(write, state.Registration); err != nil {
 		return pin, err
 	}
 	switch {

@@ -84,7 +84,11 @@ func (o *Overlay) findViolation(write *protocol.Write, isSigned bool, previousWr
 	if err != nil {
 		return "", err
 	}
-	if violation := o.base.Log.CheckWrite(write, current.GetVersion(), registration); violation != nil {
+	activation, err := o.ReadRecord(protocol.ActivationKey)
+	if err != nil {
+		return "", err
+	}
+	if violation := o.base.Log.Activate(activation).CheckWrite(write, current.GetVersion(), current.Hash(), registration); violation != nil {
 		return violation.Error(), nil
 	}
 	if previous, found := previousWrites[write.Key]; found && current != nil && current.Hash() != previous {

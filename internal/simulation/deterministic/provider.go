@@ -71,7 +71,7 @@ func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 // applyWrites appends the writes that have the next version. Their signatures are the caller's concern.
 func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 	for _, next := range writes {
-		if b.identity.CheckWrite(&next.Write, b.getRecord().GetVersion(), nil) == nil {
+		if b.identity.CheckWrite(&next.Write, b.getRecord().GetVersion(), b.getRecord().Hash(), nil) == nil {
 			h.values[next.Write.ValueHash] = next.Value
 			b.appendEntry(protocol.Entry{Write: &next.Write}, &next.Write)
 		}

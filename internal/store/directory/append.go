@@ -37,6 +37,8 @@ type appender struct {
 	current *dataset
 	next    *state
 	entries []stagedEntry
+	// log has the entry format after the staged entries, and initialLog that before them.
+	log, initialLog *protocol.Log
 	// latest maps a key hash to the position in entries of its latest write.
 	latest        map[protocol.Hash]int
 	registrations map[string]*protocol.Write
@@ -51,8 +53,9 @@ func (s *Store) newAppender(current *dataset, entryCount int, commit Commit) (*a
 		return nil, errors.New("the initial records of this successor log have not been loaded")
 	}
 	next, err := current.makeNextState(commit)
+	log := s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
 	return &appender{
-		store: s, current: current, next: next,
+		store: s, log: log, initialLog: log, current: current, next: next,
 		entries: make([]stagedEntry, 0, entryCount), latest: make(map[protocol.Hash]int, entryCount),
 	}, err
 }
@@ -67,12 +70,12 @@ func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) er
 	}
 	name := getPublisherName(write.Key)
 	registration, found := a.registrations[name]
-	if !found && prepared.isAuthorized && write.Version == prepared.leaf.Version+1 {
+	if !found && prepared.isAuthorized && write.Version == prepared.leaf.Version+1 && write.CanReplace(prepared.leaf.RecordHash) && a.log == a.initialLog {
 		return nil
 	} else if !found {
 		registration = a.current.registry.current[name]
 	}
-	return a.store.options.Log.CheckWrite(write, prepared.leaf.Version, registration)
+	return a.log.CheckWrite(write, prepared.leaf.Version, prepared.leaf.RecordHash, registration)
 }
 
 // stageWrite stages an entry whose write passed checkWrite. encoded is nil if the state root is not known yet.
@@ -100,7 +103,9 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 		if a.registrations == nil {
 			a.registrations = map[string]*protocol.Write{}
 		}
-		a.registrations[name] = write
+		if a.registrations[name] = write; name == protocol.ActivationKey {
+			a.log = a.log.Activate(write)
+		}
 	}
 	if position, found := a.latest[leaf.KeyHash]; found {
 		a.entries[position].isSuperseded = true

@@ -24,6 +24,7 @@ type slot struct {
 	signer              protocol.PublicKey
 	signature           protocol.Signature
 	binding             protocol.Binding
+	predecessor         protocol.Hash
 	registrationVersion uint64
 	valueLength         uint32
 	valueCapacity       uint16
@@ -71,7 +72,7 @@ func (c *recordCache) get(leaf *trie.Leaf, write *protocol.Write) (storedValue, 
 	}
 	write.Version, write.Tombstone, write.ValueHash = leaf.Version, cached.tombstone, cached.valueHash
 	write.RegistrationVersion, write.OperationID = cached.registrationVersion, cached.operationID
-	write.Signer, write.Signature, write.Binding = cached.signer, cached.signature, cached.binding
+	write.Signer, write.Signature, write.Binding, write.Predecessor = cached.signer, cached.signature, cached.binding, cached.predecessor
 	value := storedValue{length: uint64(cached.valueLength)}
 	if !value.isBlob() {
 		value.inline = inline[:value.length]
@@ -102,7 +103,7 @@ func getSlotCapacity(value storedValue) uint64 {
 // fill sets the slot, and the value in inline, which follows it.
 func (s *slot) fill(inline []byte, capacity uint16, write *protocol.Write, value storedValue) {
 	*s = slot{
-		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding,
+		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding, write.Predecessor,
 		write.RegistrationVersion, uint32(value.length), capacity, write.Tombstone,
 	}
 	copy(inline, value.inline)

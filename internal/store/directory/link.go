@@ -25,6 +25,8 @@ const (
 	linkBatchEntries = 8192
 )
 
+var activationKeyHash = protocol.HashKey(protocol.ActivationKey)
+
 // ErrUnlinked means that a snapshot has no link to an audited state: its exporter
 // lacks the entries since then, or they are too many.
 var ErrUnlinked = errors.New("the snapshot has no link to an audited state")
@@ -220,7 +222,8 @@ func (v *linkVerifier) checkWrite(write *protocol.Write, findLeaf func(protocol.
 		previous.Version = max(write.Version, 2) - 1
 	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
-	return v.log.CheckWrite(write, previous.Version, v.registrations[findLeaf(protocol.HashKey(registrationKey)).RecordHash])
+	log := v.log.Activate(v.registrations[findLeaf(activationKeyHash).RecordHash])
+	return log.CheckWrite(write, previous.Version, previous.RecordHash, v.registrations[findLeaf(protocol.HashKey(registrationKey)).RecordHash])
 }
 
 // verifyPending checks the pending entries' state roots, and the signatures and transitions that no aggregator has checked.

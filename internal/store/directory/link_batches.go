@@ -185,7 +185,7 @@ func (v *batchVerifier) addFrame(frameType byte, key, value []byte) error {
 			registrationKey, _ := protocol.GetRegistrationKey(next.write.Key)
 			v.records[protocol.HashKey(next.write.Key)], v.records[protocol.HashKey(registrationKey)] = nil, nil
 		}
-		v.batches = append(v.batches, batch)
+		v.batches, v.records[activationKeyHash] = append(v.batches, batch), nil
 		return err
 	case frameType == frameReplaced && len(key) == hashBytes:
 		if v.isReplaced[protocol.Hash(key)] = true; len(value) > 0 {
@@ -236,13 +236,16 @@ func (v *batchVerifier) applyWrite(log *protocol.Log, next *proposedWrite, ignor
 	var registration *protocol.Write
 	write, keyHash := &next.write, protocol.HashKey(next.write.Key)
 	if record := v.records[keyHash]; record != nil {
-		previous.Version, previous.ValueBytes = record.write.Version, uint32(record.value.length)
+		previous.Version, previous.RecordHash, previous.ValueBytes = record.write.Version, record.write.Hash(), uint32(record.value.length)
+	}
+	if record := v.records[activationKeyHash]; record != nil {
+		log = log.Activate(&record.write)
 	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
 	if record := v.records[protocol.HashKey(registrationKey)]; record != nil {
 		registration = &record.write
 	}
-	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckWrite(write, previous.Version, registration) != nil ||
+	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckWrite(write, previous.Version, previous.RecordHash, registration) != nil ||
 		(!ignoresQuota && v.usage.checkQuota(write, next.value, &previous) != nil) {
 		return false
 	}

@@ -71,7 +71,11 @@ func (s *Store) StageValue(request *api.StageRequest) (isStaged bool, err error)
 	if err := cmp.Or(err, s.Read(request.Write.Key, &record)); err != nil {
 		return false, err
 	}
-	pin, err := staging.CheckRequest(s.options.Log, request, staging.NodeState{
+	log, err := s.GetActiveLog()
+	if err != nil {
+		return false, err
+	}
+	pin, err := staging.CheckRequest(log, request, staging.NodeState{
 		LogSize: record.Size, MinLifetime: staging.MinLifetime, Version: record.Proof.Record.GetVersion(), Registration: registration.Proof.Record,
 	})
 	if err != nil {

@@ -21,7 +21,7 @@ type preparedWrite struct {
 	reference *valueref.Reference
 	// substitute, if it is a blob, is stored in place of the value.
 	substitute storedValue
-	// isAuthorized is true if, before the batch, the write passes the transition rule apart from its version.
+	// isAuthorized is true if, before the batch, the write passes the transition rule apart from its version and predecessor.
 	isAuthorized bool
 }
 
@@ -34,7 +34,7 @@ func (a *appender) prepareWrites(count int, checksValues bool, getWrite func(pos
 			if write, value := getWrite(position); write != nil {
 				keyHashes[position], prepared[position].recordHash = protocol.HashKey(write.Key), write.Hash()
 				registration := a.current.registry.current[getPublisherName(write.Key)]
-				prepared[position].isAuthorized = a.store.options.Log.CheckWrite(write, write.Version-1, registration) == nil
+				prepared[position].isAuthorized = a.log.CheckAuthorization(write, registration) == nil
 				if checksValues {
 					prepared[position].valueErr = checkValue(write, value)
 				}

@@ -14,7 +14,11 @@ type registrationID struct {
 }
 
 // getRegisteredName returns the publisher name that key registers, or false for an ordinary key.
+// The activation also authorizes other writes, so it is held like a registration, under its key.
 func getRegisteredName(key string) (string, bool) {
+	if key == protocol.ActivationKey {
+		return key, true
+	}
 	return strings.CutPrefix(key, protocol.RegistrationPrefix)
 }
 
@@ -89,4 +93,13 @@ func (r *registry) putCorrections(changes *batch) {
 		}
 	}
 	r.corrections = nil
+}
+
+// GetActiveLog returns the store's log with the entry format of its current state.
+func (s *Store) GetActiveLog() (log *protocol.Log, err error) {
+	err = s.runReader(func(current *dataset) error {
+		log = s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
+		return nil
+	})
+	return log, err
 }

@@ -325,6 +325,11 @@ func (s *Store) buildInvalidEntry(current *dataset, page *page) (*protocol.Inval
 		if invalid.Key, err = s.proveState(entry.Write.Key); err != nil {
 			return nil, err
 		}
+		if !s.options.Log.StartsWithFormat2() && (entry.Write.Binding.HasFormat2() || current.registry.current[protocol.ActivationKey] != nil) {
+			if invalid.Activation, err = s.proveState(protocol.ActivationKey); err != nil {
+				return nil, err
+			}
+		}
 		if registrationKey, isDelegable := protocol.GetRegistrationKey(entry.Write.Key); isDelegable {
 			if invalid.Registration, err = s.proveState(registrationKey); err != nil {
 				return nil, err
