@@ -1,13 +1,13 @@
 import { type Hex, hexToBytes } from "./bytes.js";
 import { check, tryCall } from "./check.js";
-import { decode, hash, hexBytes, type Infer, optional, struct, uint, union } from "./codec.js";
+import { type Codec, merge, decode, hash, hexBytes, type Infer, optional, struct, uint, union } from "./codec.js";
 import { hashHex, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
 import { isSameHead, ProvenRanges, RangeProof } from "./merkle.js";
 import { getObservedRecord, Observation, verifyObservation } from "./observation.js";
 import { deriveNonce } from "./receipt.js";
 import { computeRootAfter, StateProof, verifyStateProof } from "./trie.js";
-import { Entry, findKeyProblem, getRegistrationKey, hashWrite, type Write } from "./write.js";
+import { ACTIVATION_KEY, hasFormat2, Entry, findKeyProblem, getRegistrationKey, hashWrite, type Write } from "./write.js";
 
 const EntryBytes = hexBytes(2048);
 
@@ -20,16 +20,33 @@ const Equivocation = struct({
   current: optional(Observation),
 });
 
+const [REGISTRATION_FLAG, ACTIVATION_FLAG] = [1, 2];
+
+/** The proofs of the records that authorize a write. */
+const AuthorizationProofs: Codec<{ registration: StateProof | undefined; activation?: StateProof }> = {
+  write(writer, { registration, activation }) {
+    writer.writeUint((registration ? REGISTRATION_FLAG : 0) | (activation ? ACTIVATION_FLAG : 0));
+    for (const proof of [registration, activation]) if (proof) StateProof.write(writer, proof);
+  },
+  read(reader) {
+    const flags = reader.readUint(REGISTRATION_FLAG | ACTIVATION_FLAG);
+    const registration = flags & REGISTRATION_FLAG ? StateProof.read(reader) : undefined;
+    return flags & ACTIVATION_FLAG ? { registration, activation: StateProof.read(reader) } : { registration };
+  },
+};
+
 /** An entry that breaks the transition rule. The state proofs are under the previous state root. */
-const InvalidEntry = struct({
-  checkpoint: Checkpoint,
-  index: uint,
-  previous: EntryBytes,
-  entry: EntryBytes,
-  proof: RangeProof,
-  key: optional(StateProof),
-  registration: optional(StateProof),
-});
+const InvalidEntry = merge(
+  struct({
+    checkpoint: Checkpoint,
+    index: uint,
+    previous: EntryBytes,
+    entry: EntryBytes,
+    proof: RangeProof,
+    key: optional(StateProof),
+  }),
+  AuthorizationProofs,
+);
 
 /** Two observations of one key that no valid log contains. */
 const StaleRead = struct({ served: Observation, current: Observation });
@@ -87,7 +104,10 @@ async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>
 
 /** Returns the state root after `write`, or undefined if the transition rule forbids it. Throws if a proof is missing or invalid. */
 async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEntry>, stateRoot: Hex): Promise<Hex | undefined> {
-  if (!log.acceptsBinding(write)) return undefined;
+  if (proofs.activation) verifyStateProof(proofs.activation, stateRoot, ACTIVATION_KEY);
+  else check(!hasFormat2(write.binding) || hasFormat2(log.getBinding()), "the state proof of the log's entry format is missing");
+  const isActivation = log.isActivation(write);
+  if (!isActivation && !log.acceptsBinding(write, proofs.activation?.record)) return undefined;
   check(proofs.key, "the state proof of the written key is missing");
   verifyStateProof(proofs.key, stateRoot, write.key);
   const registrationKey = getRegistrationKey(write.key);
@@ -96,7 +116,8 @@ async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEn
     verifyStateProof(proofs.registration, stateRoot, registrationKey);
   }
   const isValid =
-    !findKeyProblem(write.key) &&
+    (isActivation || !findKeyProblem(write.key)) &&
+    (!write.predecessor || write.predecessor === (proofs.key.record && hashWrite(proofs.key.record))) &&
     log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined) &&
     write.version === (proofs.key.record?.version ?? 0) + 1 &&
     (await log.isSigned(write));

@@ -17,7 +17,19 @@ import {
 import { buildStatement, hashBytes, hashHex } from "./hash.js";
 import { MAX_TREE_SIZE, TreeHead } from "./merkle.js";
 import { verifySignature } from "./signature.js";
-import { Binding, describeVersion, getRegistrationKey, OperationId, UnsignedWrite, type Write, WriteNonce } from "./write.js";
+import {
+  ACTIVATION_KEY,
+  Binding,
+  checkPredecessor,
+  FORMAT_2_NONCE_FLAG,
+  hasFormat2,
+  describeVersion,
+  getRegistrationKey,
+  OperationId,
+  UnsignedWrite,
+  type Write,
+  WriteNonce,
+} from "./write.js";
 
 const DirectoryName = string(64);
 const DescriptorFields = struct({
@@ -52,21 +64,24 @@ export const Checkpoint = merge(TreeHead, struct({ signature }));
 export type Checkpoint = Infer<typeof Checkpoint>;
 
 const EndorsementFields = struct({ operationId: OperationId, signature });
-const [ABSENT, UNBOUND, BOUND] = [0, 1, 2];
+const [ABSENT, UNBOUND, BOUND, CHAINED] = [0, 1, 2, 3];
 
 /** The owner's signature on a publisher's registration. The other fields follow from any write made under it. */
-export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding };
+export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding; predecessor?: Hex };
 
 /** The layout of an endorsement that may be absent. */
 export const OptionalEndorsement: Codec<Endorsement | undefined> = {
   write(writer, endorsement) {
-    writer.writeUint(endorsement?.binding ? BOUND : endorsement ? UNBOUND : ABSENT);
+    writer.writeUint(endorsement?.predecessor ? CHAINED : endorsement?.binding ? BOUND : endorsement ? UNBOUND : ABSENT);
     if (endorsement?.binding) Binding.write(writer, endorsement.binding);
+    if (endorsement?.predecessor) hash.write(writer, endorsement.predecessor);
     if (endorsement) EndorsementFields.write(writer, endorsement);
   },
   read(reader) {
-    const kind = reader.readUint(BOUND);
-    return kind === ABSENT ? undefined : { ...(kind === BOUND && { binding: Binding.read(reader) }), ...EndorsementFields.read(reader) };
+    const kind = reader.readUint(CHAINED);
+    const bound = kind >= BOUND ? { binding: Binding.read(reader) } : {};
+    const chained = kind === CHAINED ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
+    return kind === ABSENT ? undefined : { ...bound, ...chained, ...EndorsementFields.read(reader) };
   },
 };
 
@@ -113,12 +128,32 @@ export class Log {
   /** Reports whether the owner states that the log starts with every confirmed write of that earlier `generation`. The high bits of its nonce count those logs. */
   keepsConfirmedWrites(generation: number): boolean {
     const distance = this.descriptor.generation - generation;
-    return distance > 0 && distance * 2 ** WRITE_NONCE_BITS < (this.descriptor.writeNonce ?? 0);
+    return (
+      distance > 0 &&
+      distance * 2 ** WRITE_NONCE_BITS < (this.descriptor.writeNonce ?? 0) - (hasFormat2(this.getBinding()) ? FORMAT_2_NONCE_FLAG : 0)
+    );
   }
 
-  /** Reports whether `write` is for the entries of this log. */
-  acceptsBinding(write: UnsignedWrite): boolean {
-    return write.binding?.nonce === this.descriptor.writeNonce;
+  /** Reports whether `write` is for the entries of this log in a state whose record at `ACTIVATION_KEY` is `activation`. */
+  acceptsBinding(write: UnsignedWrite, activation?: Write): boolean {
+    return write.binding?.nonce === (activation && this.isActivation(activation) ? activation.binding?.nonce : this.descriptor.writeNonce);
+  }
+
+  /** Reports whether `write` activates entry format 2 in this log. It does not verify the signature. */
+  isActivation(write: UnsignedWrite): boolean {
+    const { owner, generation, writeNonce = 0 } = this.descriptor;
+    return (
+      write.key === ACTIVATION_KEY &&
+      writeNonce <= FORMAT_2_NONCE_FLAG &&
+      hasFormat2(write.binding) &&
+      write.binding?.originGeneration === generation &&
+      write.version === 1 &&
+      write.tombstone &&
+      !write.predecessor &&
+      write.registrationVersion === 0 &&
+      write.signer === owner &&
+      hashBytes(buildStatement("activation", this.id)).startsWith(write.operationId)
+    );
   }
 
   /** Reports whether `write.signer` signed `write`. */

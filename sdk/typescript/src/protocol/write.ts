@@ -1,4 +1,5 @@
 import { encodeText, type Hex, ZERO_HASH } from "./bytes.js";
+import { check } from "./check.js";
 import {
   boundedUint,
   bytes,
@@ -38,22 +39,42 @@ export const WriteNonce = refine(uint, (nonce: number) => nonce > 0, "write nonc
 export const Binding = struct({ nonce: WriteNonce, originGeneration: uint });
 export type Binding = Infer<typeof Binding>;
 
+/** A write nonce above this number has entry format 2. */
+export const FORMAT_2_NONCE_FLAG = 2 ** 52;
+
+/** The key of the record that activates entry format 2. */
+export const ACTIVATION_KEY = "\0format";
+
+/** Reports whether a write with `binding` has entry format 2, and so may name a predecessor. */
+export function hasFormat2(binding: Binding | undefined): boolean {
+  return (binding?.nonce ?? 0) > FORMAT_2_NONCE_FLAG;
+}
+
+/** Returns `predecessor`, or throws if a write with `binding` cannot name it. */
+export function checkPredecessor(predecessor: Hex, binding: Binding | undefined): Hex {
+  check(predecessor !== ZERO_HASH && hasFormat2(binding), `predecessor is ${predecessor}; expected a nonzero hash and entry format 2`);
+  return predecessor;
+}
+
 const TOMBSTONE_FLAG = 1;
 const BINDING_FLAG = 2;
-const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG);
+const PREDECESSOR_FLAG = 4;
+const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | PREDECESSOR_FLAG);
 
 /** The flags of a write, and the fields that depend on them. */
-const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; valueHash: Hex }> = {
-  write(writer, { tombstone, binding, valueHash }) {
-    WriteFlags.write(writer, (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0));
+const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; valueHash: Hex }> = {
+  write(writer, { tombstone, binding, predecessor, valueHash }) {
+    WriteFlags.write(writer, (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0) | (predecessor ? PREDECESSOR_FLAG : 0));
     if (binding) Binding.write(writer, binding);
+    if (predecessor) hash.write(writer, predecessor);
     if (!tombstone) hash.write(writer, valueHash);
   },
   read(reader) {
     const flags = WriteFlags.read(reader);
     const tombstone = (flags & TOMBSTONE_FLAG) > 0;
     const bound = flags & BINDING_FLAG ? { binding: Binding.read(reader) } : {};
-    return { tombstone, ...bound, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
+    const chained = flags & PREDECESSOR_FLAG ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
+    return { tombstone, ...bound, ...chained, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
   },
 };
 
