@@ -52,8 +52,11 @@ func (l *Log) Activate(record *Write) *Log {
 	return &activated
 }
 
+// HasFormat2 reports whether new writes of l have entry format 2. For an upgraded log that needs Activate.
+func (l *Log) HasFormat2() bool { return l.GetBinding().HasFormat2() }
+
 // BeforeFormat2 returns l as the ledger judges it before rules version 4, when no log can have an activation.
-// An entry of format 2 then convicts without InvalidEntry.Activation.
+// An entry of format 2 then convicts without a proof of the log's format.
 func (l *Log) BeforeFormat2() *Log {
 	earlier := *l
 	earlier.precedesFormat2 = true

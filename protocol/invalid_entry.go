@@ -21,7 +21,8 @@ type InvalidEntry struct {
 	// and Registration if GetRegistrationKey names one.
 	Key          *StateProof `json:"key,omitempty"`
 	Registration *StateProof `json:"registration,omitempty"`
-	// Activation proves ActivationKey under that root, and so the entry's format. A log that starts with format 2 needs none.
+	// Activation proves the record at ActivationKey under that root, if the log has been upgraded to entry format 2. Against a write
+	// of format 2 in a log of format 1, Key proves the absence of that record instead, so verifiers of format 1 can decode the evidence.
 	Activation *StateProof `json:"activation,omitempty" sample:"-"`
 }
 
@@ -84,7 +85,7 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 			return "", err
 		}
 		// This needs no other state proof, since such an entry is malformed for a verifier that cannot decode a Binding.
-		if violation := log.CheckBinding(write); violation != nil && (e.Activation == nil || !log.IsActivation(write)) {
+		if violation := log.CheckBinding(write); violation != nil && (log.precedesFormat2 || !log.IsActivation(write)) {
 			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
 		}
 		registration, err := e.verifyStateProofs(write.Key, previousRoot)
@@ -112,7 +113,9 @@ func (e *InvalidEntry) verifyFormat(log *Log, write *Write, stateRoot Hash) (*Lo
 		return log.Activate(e.Activation.Record), e.Activation.Verify(stateRoot, ActivationKey)
 	}
 	if write.Binding.HasFormat2() && !log.StartsWithFormat2() && !log.precedesFormat2 {
-		return nil, errors.New("the state proof of the log's entry format is missing")
+		if e.Key == nil || e.Key.Record != nil || e.Key.Verify(stateRoot, ActivationKey) != nil {
+			return nil, errors.New("the entry has format 2, and no state proof shows the log's format")
+		}
 	}
 	return log.Activate(nil), nil
 }

@@ -241,11 +241,12 @@ func (w *Write) GetEndorsement() Endorsement {
 func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
 	const absent, unbound, bound, chained = 0, 1, 2, 3
 	kind := bound
-	if *endorsement == nil {
+	switch {
+	case *endorsement == nil:
 		kind = absent
-	} else if (*endorsement).Binding == (Binding{}) {
+	case (*endorsement).Binding == Binding{}:
 		kind = unbound
-	} else if (*endorsement).Predecessor != (Hash{}) {
+	case (*endorsement).Predecessor != Hash{}:
 		kind = chained
 	}
 	if kind = c.Count(kind, chained); kind == absent {

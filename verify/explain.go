@@ -79,7 +79,7 @@ func explainConviction(conviction *protocol.Conviction) []string {
 		return append(sentences, fmt.Sprintf("It signed a log of %s, and afterwards answered a read from a log of only %s.",
 			describeHead(evidence.Rollback.View.TreeHead), describeHead(evidence.Rollback.Answer.Checkpoint.TreeHead)))
 	}
-	return append(sentences, describeInvalidEntry(protocol.NewLog(conviction.Descriptor, nil).BeforeFormat2(), evidence.InvalidEntry))
+	return append(sentences, describeInvalidEntry(protocol.NewLog(conviction.Descriptor, nil), evidence.InvalidEntry))
 }
 
 func describeInvalidEntry(log *protocol.Log, evidence *protocol.InvalidEntry) string {

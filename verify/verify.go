@@ -114,8 +114,7 @@ func (r *ProvenRecord) verify(genesis *protocol.Genesis) error {
 	if log.ID != r.Record.Log || log.DirectoryID != protocol.NewLog(genesis.Log.Descriptor, nil).DirectoryID {
 		return errors.New("the conviction is not of a log of this genesis file's directory")
 	}
-	// The record does not name its rules version. Rules version 4 emits none that needs the earlier rule.
-	return log.BeforeFormat2().VerifyEvidence(&conviction.Evidence)
+	return log.VerifyEvidence(&conviction.Evidence)
 }
 
 // compareJSON requires data to state exactly what proven does, in any layout and field order.

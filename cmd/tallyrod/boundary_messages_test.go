@@ -119,6 +119,9 @@ func (g *messageGenerator) fillValue(value reflect.Value) {
 		if blocks, isBlocks := value.Addr().Interface().(*consensus.Blocks); isBlocks { // A nil element has no encoding.
 			blocks.Blocks = slices.DeleteFunc(blocks.Blocks, func(block *consensus.Block) bool { return block == nil })
 		}
+		if predecessor := value.FieldByName("Predecessor"); predecessor.IsValid() && !value.FieldByName("Binding").Interface().(protocol.Binding).HasFormat2() {
+			predecessor.SetZero() // Only entry format 2 has an encoding for it.
+		}
 		if variant := g.IntN(6); g.isSigning {
 			g.signValue(value.Addr().Interface(), variant)
 		}
@@ -138,6 +141,9 @@ func (g *messageGenerator) signValue(value any, variant int) {
 	case *consensus.Vote:
 		value.Signature = g.senderKey.Sign(protocol.VoteStatement(g.ledgerID, value.SourceHeight, value.Target.Hash()))
 	case *protocol.Write:
+		if !g.log.HasFormat2() {
+			value.Predecessor = protocol.Hash{}
+		}
 		g.log.SignWrite(value, g.senderKey)
 	case *protocol.Attestation:
 		value.Sign(g.senderKey)

@@ -60,7 +60,13 @@ func TestActivationBindsAndChainsLaterWrites(t *testing.T) {
 		var evidence protocol.Evidence
 		testutil.RequireNoError(t, wire.Decode(wire.Encode(&protocol.Evidence{InvalidEntry: invalid}), &evidence))
 		testutil.RequireNoError(t, testLog.VerifyEvidence(&evidence))
-		if evidence.InvalidEntry.Activation = nil; write.Binding.HasFormat2() {
+		if write == early && evidence.NeedsFormat2() {
+			t.Error("a verifier of format 1 cannot decode the evidence against a log of format 1")
+		}
+		if evidence.InvalidEntry.Activation = nil; write == early {
+			evidence.InvalidEntry.Key = nil
+		}
+		if write.Binding.HasFormat2() {
 			if testLog.VerifyEvidence(&evidence) == nil {
 				t.Errorf("evidence against write %d convicts without the proof of the entry format", index)
 			}

@@ -161,7 +161,7 @@ func (r *rebuilder) checkRegistration(write *protocol.Write) error {
 	}
 	hash := maphash.Comparable(r.seed, signer{write.Key[:strings.IndexByte(write.Key, '/')+1], write.RegistrationVersion, write.Signer})
 	slot := &r.signers[hash%uint64(len(r.signers))]
-	if slot.Load() == hash && protocol.ValidateKey(write.Key) == nil {
+	if slot.Load() == hash && protocol.ValidateRecordKey(write.Key) == nil {
 		return nil
 	}
 	slot.Store(hash) // The caller keeps a write that fails.

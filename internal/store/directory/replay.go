@@ -322,13 +322,16 @@ func (s *Store) buildInvalidEntry(current *dataset, page *page) (*protocol.Inval
 	}
 	var entry protocol.Entry
 	if wire.Decode(invalid.Entry, &entry) == nil && entry.Write != nil {
-		if invalid.Key, err = s.proveState(entry.Write.Key); err != nil {
-			return nil, err
-		}
-		if !s.options.Log.StartsWithFormat2() && (entry.Write.Binding.HasFormat2() || current.registry.current[protocol.ActivationKey] != nil) {
+		key, log := entry.Write.Key, s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
+		if !log.HasFormat2() && entry.Write.Binding.HasFormat2() {
+			key = protocol.ActivationKey
+		} else if log.HasFormat2() && !log.StartsWithFormat2() {
 			if invalid.Activation, err = s.proveState(protocol.ActivationKey); err != nil {
 				return nil, err
 			}
+		}
+		if invalid.Key, err = s.proveState(key); err != nil {
+			return nil, err
 		}
 		if registrationKey, isDelegable := protocol.GetRegistrationKey(entry.Write.Key); isDelegable {
 			if invalid.Registration, err = s.proveState(registrationKey); err != nil {

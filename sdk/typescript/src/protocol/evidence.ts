@@ -105,7 +105,10 @@ async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>
 /** Returns the state root after `write`, or undefined if the transition rule forbids it. Throws if a proof is missing or invalid. */
 async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEntry>, stateRoot: Hex): Promise<Hex | undefined> {
   if (proofs.activation) verifyStateProof(proofs.activation, stateRoot, ACTIVATION_KEY);
-  else check(!hasFormat2(write.binding) || hasFormat2(log.getBinding()), "the state proof of the log's entry format is missing");
+  else if (hasFormat2(write.binding) && !hasFormat2(log.getBinding())) {
+    check(proofs.key && !proofs.key.record, "the entry has format 2, and no state proof shows the log's format");
+    verifyStateProof(proofs.key, stateRoot, ACTIVATION_KEY);
+  }
   const isActivation = log.isActivation(write);
   if (!isActivation && !log.acceptsBinding(write, proofs.activation?.record)) return undefined;
   check(proofs.key, "the state proof of the written key is missing");
