@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,8 +27,10 @@ Anyone can read what is imported, so hidden files, files that only their owner m
 read and private keys are refused. An export must match its --digest, and is
 refused if it would undo a newer write, such as a deletion or a revocation.
 
-A key that already has its value is not written, so a rerun resumes an interrupted
-import. The command returns when every write is saved.`
+New keys are written first, then changed ones, then the indexes and entry points of
+apt, RPM, TUF and pip repositories, so that no reader finds a reference before its
+target. A key that already has its value is not written, so a rerun resumes an
+interrupted import. The command returns when every write is saved.`
 
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -45,6 +48,8 @@ func newImportCommand() *cobra.Command {
 	set.StringVar(&source.Prefix, "prefix", "", "`text` before every key, ending in a separator, such as the publisher's NAME/")
 	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
+	set.StringArrayVar(&source.Last, "last", nil, "write the paths or keys that match this `pattern` after all others, such as a manifest that names them; repeatable")
+	deletesObsolete := set.Bool("delete", false, "finally delete the keys under --prefix that PATH lacks, except excluded ones")
 	set.BoolVar(&source.SkipSpecialFiles, "skip-special-files", false, "omit devices, sockets, pipes and symbolic links that dangle, form a cycle or leave PATH")
 	set.Func("digest", "refuse the export unless it has this `hash`, which 'tallyrod export' printed", func(text string) error {
 		if err := source.ExpectedDigest.UnmarshalText([]byte(text)); err != nil || source.ExpectedDigest != (protocol.Hash{}) {
@@ -65,18 +70,21 @@ func newImportCommand() *cobra.Command {
 		if err := checkWaitFlag(*wait); err != nil {
 			return err
 		}
+		if *deletesObsolete && source.Prefix == "" {
+			return newUsageError("--delete needs --prefix, which bounds the keys to delete")
+		}
 		if *skipsNewer {
 			options.Newer = transfer.SkipNewer
 		} else if *overwritesNewer {
 			options.Newer = transfer.OverwriteNewer
 		}
 		source.Path, options.ReturnWhenReceipted = arguments[0], client.WriteState(*wait) == client.WriteReceipted
-		return runImport(command, flags, source, options, *isNameUnique)
+		return runImport(command, flags, source, options, *isNameUnique, *deletesObsolete)
 	}
 	return command
 }
 
-func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, options transfer.ImportOptions, isNameUnique bool) error {
+func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transfer.SourceOptions, options transfer.ImportOptions, isNameUnique, deletesObsolete bool) error {
 	config, err := flags.loadConfig()
 	if err != nil {
 		return err
@@ -95,6 +103,16 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		return markUsageError(err)
 	}
 	defer source.Close()
+	if deletesObsolete {
+		if source.IsExport {
+			return newUsageError("--delete does not apply to an export, because it would delete every key that was created later")
+		} else if source.KeyCount == 0 {
+			return newUsageError("%s has no keys, so --delete would delete every key under %q; use 'tallyrod delete --file' for that", sourceOptions.Path, sourceOptions.Prefix)
+		}
+		options.ListObsoleteKeys = func(ctx context.Context) ([]string, error) {
+			return listObsoleteKeys(ctx, command, flags.configPath, source)
+		}
+	}
 	if source.IsExport && sourceOptions.ExpectedDigest == (protocol.Hash{}) {
 		printProgress(command, "warning: without --digest, a deliberate change of this export cannot be detected; it has digest %s", source.Digest)
 	}
@@ -134,6 +152,18 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		}
 		return printResult(command, result, formatImportResult(result, options.DryRun))
 	})
+}
+
+func listObsoleteKeys(ctx context.Context, command *cobra.Command, configPath string, source *transfer.Source) (keys []string, err error) {
+	err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
+		return transfer.ListRecords(ctx, remote, func(record *protocol.WriteWithValue) error {
+			if !record.Write.Tombstone && source.IsObsolete(record.Write.Key) {
+				keys = append(keys, record.Write.Key)
+			}
+			return nil
+		})
+	})
+	return keys, err
 }
 
 // checkRestoreTarget refuses an export that may be of another cluster with the same name and owner. That cluster's public writes would be valid here.

@@ -50,9 +50,9 @@ func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store 
 	return r.loadSavedState(ctx, listing, err)
 }
 
-// loadReplayedListing is LoadListing without values, for a log that may never be saved again. The
+// LoadReplayedListing is LoadListing without values, for a log that may never be saved again. The
 // state is at or beyond the saved head, and f+1 aggregators, so an honest one, have replayed it.
-func (r *Remote) loadReplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
+func (r *Remote) LoadReplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
 	listing, saved := r.newListing(log, store), log.Progress.Saved
 	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {
 		if saved.Size > 0 {
@@ -92,7 +92,7 @@ func (r *Remote) loadSavedState(ctx context.Context, listing *follow.Listing, la
 	return err
 }
 
-// loadUnreplayedListing is loadReplayedListing for a state whose root only the provider vouches for.
+// loadUnreplayedListing is LoadReplayedListing for a state whose root only the provider vouches for.
 func (r *Remote) loadUnreplayedListing(ctx context.Context, log *contract.LogState, store *directory.Store) error {
 	listing := r.newListing(log, store)
 	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {

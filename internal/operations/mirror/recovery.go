@@ -72,7 +72,7 @@ func (m *Mirror) loadRecords(ctx context.Context, remote *Remote, log *contract.
 		return err
 	}
 	markerPath := filepath.Join(m.getRecoveryPath(), unverifiedFileName)
-	err := remote.loadReplayedListing(ctx, log, m.recovery.Store)
+	err := remote.LoadReplayedListing(ctx, log, m.recovery.Store)
 	switch {
 	case err == nil:
 		err = os.RemoveAll(markerPath)

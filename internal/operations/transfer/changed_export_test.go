@@ -24,7 +24,7 @@ func openSource(t *testing.T, options SourceOptions) *Source {
 // readBatches reads source as one pass of Import does, and returns the values that the pass could write.
 func readBatches(t *testing.T, source *Source) (values []string, err error) {
 	batches := make(chan []item, 1)
-	err = source.sendBatches(t.Context(), batches, new(sendWindow))
+	err = (&importer{source: source}).sendBatches(t.Context(), batches)
 	close(batches)
 	for _, next := range <-batches {
 		value, _, readErr := next.readValue()

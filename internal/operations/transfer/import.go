@@ -51,6 +51,8 @@ type ImportOptions struct {
 	OnChange   func(Change)
 	// LostKeys, the result of mirror.Remote.FindLostKeys, are written even if they are unchanged.
 	LostKeys map[string]bool
+	// ListObsoleteKeys, if set, is called after the last write, and returns the keys to delete.
+	ListObsoleteKeys func(context.Context) ([]string, error)
 }
 
 // Stage is a part of an import.
@@ -76,7 +78,9 @@ type ImportResult struct {
 // importer is one pass over a source.
 type importer struct {
 	network *client.Network
+	source  *Source
 	options ImportOptions
+	phase   phase
 	window  sendWindow
 	// verifierKey names the log on which the pass started. Indexes and heads of different logs are not comparable.
 	verifierKey string
@@ -85,6 +89,8 @@ type importer struct {
 	result    ImportResult
 	doneCount int64
 	refused   NewerError
+	// deferredKeys is written only during the first phase.
+	deferredKeys [phaseCount]map[string]bool
 	// lastWrites has the latest write of each finished client. Its receipt covers that client's earlier writes.
 	lastWrites []client.WriteStatus
 	// lastReads has the head at which each finished client last found a key unchanged.
@@ -116,29 +122,21 @@ func Import(ctx context.Context, network *client.Network, source *Source, option
 }
 
 func runPass(ctx context.Context, network *client.Network, source *Source, options ImportOptions) (ImportResult, error) {
-	i := &importer{network: network, options: options, verifierKey: network.GetVerifierKey()}
-	group, groupCtx := errgroup.WithContext(ctx)
-	batches := make(chan []item)
-	group.Go(func() error {
-		defer close(batches)
-		return source.sendBatches(groupCtx, batches, &i.window)
-	})
-	for range importWorkerCount {
-		group.Go(func() error {
-			for batch := range batches {
-				if err := i.runClient(groupCtx, batch, batches); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	i := &importer{network: network, source: source, options: options, verifierKey: network.GetVerifierKey()}
+	for ; i.phase < phaseCount; i.phase++ {
+		if !i.hasPhaseWork() {
+			continue
+		}
+		if err := i.runPhase(ctx); err != nil {
+			return i.result, errors.Join(i.fetchLogChange(ctx), err)
+		} else if i.refused.ChangeCount > 0 {
+			return i.result, &i.refused
+		} else if err = i.checkSameLog(); err != nil {
+			return i.result, err
+		}
 	}
-	if err := group.Wait(); err != nil {
-		return i.result, errors.Join(i.fetchLogChange(ctx), err)
-	} else if i.refused.ChangeCount > 0 {
-		return i.result, &i.refused
-	} else if err = i.checkSameLog(); err != nil || options.DryRun {
-		return i.result, err
+	if options.DryRun {
+		return i.result, nil
 	}
 	if options.ReturnWhenReceipted {
 		// A confirmed read does not show that the aggregators have the value of an unchanged key.
@@ -154,6 +152,26 @@ func runPass(ctx context.Context, network *client.Network, source *Source, optio
 		err = fmt.Errorf("every key is receipted, but not all were saved within %s; 'tallyrod status' names who delays it: %w", options.SavedTimeout, err)
 	}
 	return i.result, err
+}
+
+func (i *importer) runPhase(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	batches := make(chan []item)
+	group.Go(func() error {
+		defer close(batches)
+		return i.sendBatches(ctx, batches)
+	})
+	for range importWorkerCount {
+		group.Go(func() error {
+			for batch := range batches {
+				if err := i.runClient(ctx, batch, batches); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
 }
 
 // checkSameLog fails once the clients have followed a successor log, which may lack what they wrote or read before.
@@ -172,13 +190,12 @@ func (i *importer) fetchLogChange(ctx context.Context) error {
 	return i.checkSameLog()
 }
 
-// sendBatches acquires the value bytes of each batch from window. The receiver releases them.
-func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, window *sendWindow) error {
+// sendBatches acquires the value bytes of each batch from the window. The receiver releases them.
+func (i *importer) sendBatches(ctx context.Context, batches chan<- []item) error {
 	var batch []item
 	var batchBytes int64
-	var keySequenceHash protocol.Hash
 	send := func() error {
-		if err := window.acquireBytes(ctx, batchBytes); err != nil {
+		if err := i.window.acquireBytes(ctx, batchBytes); err != nil {
 			return err
 		}
 		select {
@@ -189,31 +206,17 @@ func (s *Source) sendBatches(ctx context.Context, batches chan<- []item, window 
 			return ctx.Err()
 		}
 	}
-	_, err := s.walkItems(ctx, func(next item) error {
-		if s.isSkipped(next) {
-			return nil
-		}
-		if next.problem != nil {
-			return newChangedInputError(&next, next.problem)
-		}
-		keySequenceHash = chainKey(keySequenceHash, next.key)
+	err := i.walkPhase(ctx, func(next item) error {
 		batch, batchBytes = append(batch, next), batchBytes+next.valueBytes
 		if len(batch) < protocol.MaxRequestWrites && batchBytes < maxBatchBytes {
 			return nil
 		}
 		return send()
 	})
-	if err == nil && s.IsExport && keySequenceHash != s.keySequenceHash {
-		return newChangedInputError(new(item), fmt.Errorf("its keys are not the %d that were checked", s.KeyCount))
-	}
 	if err != nil || len(batch) == 0 {
 		return err
 	}
 	return send()
-}
-
-func newChangedInputError(changed *item, problem error) error {
-	return fmt.Errorf("the input changed during the import: %s", changed.describeProblem(problem))
 }
 
 func countValueBytes(batch []item) (byteCount int64) {
@@ -278,6 +281,7 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		return err
 	}
 	var plan batchPlan
+	keyCount := len(batch)
 	for index, next := range batch {
 		value, valueHash, err := next.readValue()
 		if err != nil {
@@ -292,6 +296,8 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 			if *lastRead = current.Head; current.Found {
 				plan.unchangedCount++
 			}
+		} else if i.deferChange(&change) {
+			keyCount--
 		} else if plan.changes = append(plan.changes, change); change.Action != ActionRefuse && change.Action != ActionSkip {
 			plan.mutations = append(plan.mutations, client.Mutation{Key: next.key, Value: value, Delete: next.isDeleted, Conditional: true, ExpectedVersion: current.Version})
 		}
@@ -306,7 +312,7 @@ func (i *importer) importBatch(ctx context.Context, c *client.Client, batch []it
 		}
 		i.window.recordWrite(int64(byteCount), time.Since(start))
 	}
-	return i.countBatch(len(batch), &plan)
+	return i.countBatch(keyCount, &plan)
 }
 
 // writeMutations returns once each of mutations has a receipt that satisfies the confirmation policy. It advances lastWrite.
@@ -406,7 +412,10 @@ func (i *importer) countBatch(keyCount int, plan *batchPlan) error {
 		}
 	}
 	i.result.UnchangedCount += plan.unchangedCount
-	switch i.doneCount += int64(keyCount); {
+	if i.phase != phaseDeletions {
+		i.doneCount += int64(keyCount)
+	}
+	switch {
 	case i.options.DryRun:
 		i.options.OnProgress(StageComparing, i.doneCount)
 	case i.refused.ChangeCount > 0:

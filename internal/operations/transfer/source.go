@@ -90,6 +90,8 @@ type SourceOptions struct {
 	Exclude []string
 	// AllowSensitive has the patterns of those to import although they look like secrets.
 	AllowSensitive []string
+	// Last has the patterns of those to write after all others.
+	Last []string
 	// ExpectedDigest, unless zero, is the Manifest.Digest that the export returned.
 	ExpectedDigest protocol.Hash
 	// AllowUnverified opens an export without ExpectedDigest. It is off by default because a forged export could then
@@ -117,6 +119,11 @@ type Source struct {
 
 	options SourceOptions
 	filter  filter
+	// lastPatterns is the compiled SourceOptions.Last.
+	lastPatterns []string
+	// lineNumbers has the hash of every key.
+	lineNumbers map[protocol.Hash]int
+	skippedKeys map[string]bool
 	// recordHashes has the sorted hashes that Digest covers, if IsExport.
 	recordHashes []protocol.Hash
 	// keySequenceHash is the result of chainKey for all keys, in the order of walk.
@@ -161,10 +168,11 @@ func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
 			options.Prefix, "file", options.Prefix+"file", options.Prefix+"/")
 	}
 	filter, err := newFilter(options.Exclude, options.AllowSensitive)
-	if err != nil {
+	lastPatterns, lastErr := compilePatterns("--last", options.Last)
+	if err := errors.Join(err, lastErr); err != nil {
 		return nil, err
 	}
-	source := &Source{options: options, filter: filter}
+	source := &Source{options: options, filter: filter, lastPatterns: lastPatterns, lineNumbers: map[protocol.Hash]int{}, skippedKeys: map[string]bool{}}
 	info, err := os.Stat(options.Path)
 	switch {
 	case err != nil:
@@ -206,6 +214,30 @@ func (s *Source) walkItems(ctx context.Context, visit func(item) error) (isExpor
 	})
 }
 
+// walkUnchanged visits the items to import, and fails unless they have the keys that OpenSource has checked.
+// Otherwise an index could be published without a package that appeared after the first phase.
+func (s *Source) walkUnchanged(ctx context.Context, visit func(item) error) error {
+	var keySequenceHash protocol.Hash
+	_, err := s.walkItems(ctx, func(next item) error {
+		if s.isSkipped(next) {
+			return nil
+		}
+		if next.problem != nil {
+			return newChangedInputError(&next, next.problem)
+		}
+		keySequenceHash = chainKey(keySequenceHash, next.key)
+		return visit(next)
+	})
+	if err == nil && keySequenceHash != s.keySequenceHash {
+		return newChangedInputError(new(item), fmt.Errorf("its keys are not the %d that were checked", s.KeyCount))
+	}
+	return err
+}
+
+func newChangedInputError(changed *item, problem error) error {
+	return fmt.Errorf("the input changed during the import: %s", changed.describeProblem(problem))
+}
+
 func (s *Source) isSkipped(next item) bool {
 	return s.options.SkipSpecialFiles && errors.Is(next.problem, errSpecialFile)
 }
@@ -214,15 +246,14 @@ func (s *Source) isSkipped(next item) bool {
 func (s *Source) check(ctx context.Context) error {
 	var problems InputError
 	var recordHashes []protocol.Hash
-	lineNumbers := map[protocol.Hash]int{}
 	isExport, err := s.walkItems(ctx, func(next item) error {
 		if next.problem == nil {
 			_, next.valueHash, next.problem = next.readValue()
 		}
 		if next.problem == nil {
 			keyHash := protocol.HashBytes([]byte(next.key))
-			if first, isRepeated := lineNumbers[keyHash]; !isRepeated {
-				lineNumbers[keyHash] = next.lineNumber
+			if first, isRepeated := s.lineNumbers[keyHash]; !isRepeated {
+				s.lineNumbers[keyHash] = next.lineNumber
 			} else if next.problem = fmt.Errorf("key %q occurs twice", next.key); first > 0 {
 				next.problem = fmt.Errorf("key %q is already on line %d", next.key, first)
 			}
@@ -235,7 +266,7 @@ func (s *Source) check(ctx context.Context) error {
 				s.LargeKeys = append(s.LargeKeys, next.key)
 			}
 		case s.isSkipped(next):
-			s.SkippedCount++
+			s.SkippedCount, s.skippedKeys[next.key] = s.SkippedCount+1, true
 		default:
 			problems.HasSensitive = problems.HasSensitive || errors.Is(next.problem, errSensitive)
 			if problems.ProblemCount++; problems.ProblemCount <= maxListedProblems {

@@ -18,7 +18,7 @@ import (
 // maxDirectoryPaths bounds the paths that lead to one directory. Nested links multiply them.
 const maxDirectoryPaths = 256
 
-var errSpecialFile = errors.New("not a regular file, a directory or a relative symbolic link to one inside the tree that forms no cycle; --skip-special-files omits it")
+var errSpecialFile = errors.New("not a regular file, a directory or a symbolic link to one inside the tree that forms no cycle; --skip-special-files omits it")
 
 // tree reads files through an os.Root, so no link leads out of it.
 type tree struct {
@@ -39,6 +39,12 @@ type treeFile struct {
 func (s *Source) openTree() error {
 	t := &tree{filter: &s.filter}
 	realPath, err := filepath.EvalSymlinks(s.options.Path)
+	if err == nil && !filepath.IsAbs(realPath) { // Absolute links are compared with it.
+		var workingDirectory string
+		if workingDirectory, err = filepath.Abs("."); err == nil {
+			realPath, err = filepath.EvalSymlinks(workingDirectory + string(filepath.Separator) + realPath)
+		}
+	}
 	if err == nil && s.options.KeyFile != "" {
 		t.keyFile, err = os.Stat(s.options.KeyFile)
 	}
@@ -115,14 +121,18 @@ func (t *tree) resolveEntry(directory treeFile, entry fs.DirEntry) treeFile {
 		file.info, file.problem = entry.Info()
 		return file
 	}
-	if file.info, file.problem = t.root.Stat(file.realPath); file.problem != nil {
-		return treeFile{path: file.path, problem: errSpecialFile}
-	}
+	// os.Root refuses every absolute link, so it gets the resolved path, which it refuses if that leaves the tree.
 	target, err := filepath.EvalSymlinks(filepath.Join(t.root.Name(), file.realPath))
 	if err == nil {
 		target, err = filepath.Rel(t.root.Name(), target)
 	}
-	file.realPath, file.problem = filepath.ToSlash(target), err
+	if err == nil {
+		file.realPath = filepath.ToSlash(target)
+		file.info, err = t.root.Stat(file.realPath)
+	}
+	if err != nil {
+		return treeFile{path: file.path, problem: errSpecialFile}
+	}
 	return file
 }
 
