@@ -50,7 +50,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		}
 		for index, query := range exchange.request.Queries {
 			result := &exchange.response.Results[index]
-			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, ProofByteCount: proofByteCount}
+			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, Generation: exchange.generation, ProofByteCount: proofByteCount}
 			if record := result.State.Record; record != nil {
 				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 				item.Unchanged = record.Version == query.KnownVersion
@@ -76,6 +76,7 @@ type readExchange struct {
 	response          protocol.ReadResponse
 	responseByteCount int
 	isConfirmed       bool
+	generation        uint64
 	// operation is here because encoding would move a local variable to the heap.
 	operation protocol.Operation
 }
@@ -130,6 +131,7 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, serve
 	if err != nil {
 		return err
 	}
+	exchange.generation = call.Log.Generation
 	return call.finishCall(ctx, func() { onValid(exchange) }, func() {
 		exchange.isConfirmed = call.IsConfirmed
 		onFinished(exchange)

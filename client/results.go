@@ -31,6 +31,8 @@ type Item struct {
 	Confirmed bool `json:"confirmed"`
 	// Head is the log position of the read.
 	Head protocol.TreeHead `json:"head"`
+	// Generation counts the migrations before the read's log. A version identifies a value only within one generation.
+	Generation uint64 `json:"generation"`
 	// ProofByteCount is the size of the whole response without its values.
 	ProofByteCount int `json:"proof_byte_count"`
 	// Operation numbers this read in the client's operation log, from 1.

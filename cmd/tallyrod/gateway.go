@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,6 +24,10 @@ const (
 	gatewayStateDirectoryName = "gateway-state"
 	// gatewayLockTimeout lets a gateway that is stopping attest and release the state directory.
 	gatewayLockTimeout = 5 * time.Second
+	// A gateway that is stopping finishes its reads within gatewayReadDrainTimeout, releases the state
+	// directory, and continues its downloads until gatewayDrainTimeout, which is below Kubernetes' 30 s.
+	gatewayReadDrainTimeout = 2 * time.Second
+	gatewayDrainTimeout     = 25 * time.Second
 )
 
 type gatewayFlags struct {
@@ -74,7 +79,7 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 		return newUsageError("--prefix: %w", err)
 	}
 	monitoringOptions := *flags.listenOptions
-	monitoringOptions.Address = flags.monitoringAddress
+	monitoringOptions.Address, flags.listenOptions.DrainTimeout = flags.monitoringAddress, gatewayDrainTimeout
 	server, err := webserver.Listen(*flags.listenOptions)
 	if err != nil {
 		return newUsageError("--listen: %w", err)
@@ -92,11 +97,12 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	if err != nil {
 		return markUsageError(err)
 	}
-	defer func() {
+	closeClient := sync.OnceFunc(func() {
 		if err := c.Close(context.WithoutCancel(ctx)); err != nil {
 			logger.Warn("the last attestation failed; the next run with this state directory sends it", "error", err)
 		}
-	}()
+	})
+	defer closeClient()
 	if err := monitor.CheckAudit(ctx, c); err != nil {
 		return err
 	}
@@ -106,10 +112,11 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 		return err
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	handler := monitor.Instrument(gateway.NewHandler(monitor.ObserveReads(c), flags.keyPrefix, logger))
+	handler := monitor.Instrument(gateway.NewHandler(monitor.ObserveReads(c), c.Network().Genesis().ID(), flags.keyPrefix, logger))
 	group.Go(func() error { return server.Serve(groupContext, handler) })
 	group.Go(func() error { return monitoringServer.Serve(groupContext, monitor.NewHandler(c)) })
 	group.Go(func() error { return monitor.FollowAudit(groupContext, c) })
 	group.Go(func() error { return monitor.ProbeReads(groupContext, c) })
+	context.AfterFunc(groupContext, func() { time.AfterFunc(gatewayReadDrainTimeout, closeClient) })
 	return group.Wait()
 }

@@ -4,4 +4,5 @@ package inbound
 
 import "math"
 
-func getConnectionLimit() int { return math.MaxInt32 }
+// GetConnectionLimit returns no limit, because this platform has none on descriptors.
+func GetConnectionLimit() int { return math.MaxInt32 }

@@ -10,8 +10,8 @@ import (
 // reservedDescriptors are for a node's files, other ports and outgoing connections.
 const reservedDescriptors = 2048
 
-// getConnectionLimit returns how many connections fit in the descriptor limit of the process.
-func getConnectionLimit() int {
+// GetConnectionLimit returns how many connections fit in the descriptor limit of the process.
+func GetConnectionLimit() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
 	count := int(min(limit.Cur, math.MaxInt32))

@@ -22,7 +22,7 @@ func SetIdleTimeout(server *http.Server, timeout time.Duration) {
 			timer.(*time.Timer).Stop()
 		}
 		if state == http.StateIdle {
-			timers.Store(conn, time.AfterFunc(timeout, func() { closeIdleConn(conn) }))
+			timers.Store(conn, time.AfterFunc(timeout, func() { CloseIdleConn(conn) }))
 		}
 		if onStateChange != nil {
 			onStateChange(conn, state)
@@ -33,7 +33,8 @@ func SetIdleTimeout(server *http.Server, timeout time.Duration) {
 // goAwayFrame has the highest stream ID and NO_ERROR (RFC 9113, section 6.8). net/http cannot send one on a single connection.
 const goAwayFrame = "\x00\x00\x08\x07\x00\x00\x00\x00\x00" + "\x7f\xff\xff\xff\x00\x00\x00\x00"
 
-func closeIdleConn(conn net.Conn) {
+// CloseIdleConn closes a connection of an http.Server, with GOAWAY if it uses HTTP/2.
+func CloseIdleConn(conn net.Conn) {
 	if secured, isTLS := conn.(*tls.Conn); isTLS && secured.ConnectionState().NegotiatedProtocol == framing.ProtocolHTTP2 {
 		_ = conn.SetWriteDeadline(time.Now().Add(time.Second)) // An error concerns this client alone.
 		_, _ = io.WriteString(conn, goAwayFrame)

@@ -121,7 +121,7 @@ type Server struct {
 // Listen binds address (host:port; port 0 selects a free port).
 func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxConnections = cmp.Or(options.MaxConnections, 16384)
-	if limit := getConnectionLimit(); options.MaxConnections > limit {
+	if limit := GetConnectionLimit(); options.MaxConnections > limit {
 		if options.Logger != nil && !options.PeersOnly {
 			options.Logger.Warn("the descriptor limit lowers max_connections", "configured", options.MaxConnections, "effective", limit)
 		}

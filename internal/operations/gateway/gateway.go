@@ -3,13 +3,12 @@
 package gateway
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,7 +36,19 @@ const (
 	allowedMethods  = "GET, HEAD, OPTIONS"
 )
 
-var errOverloaded = errors.New("the gateway is overloaded")
+var (
+	errOverloaded = errors.New("the gateway is overloaded")
+
+	// commonHeader is in every response.
+	commonHeader = http.Header{
+		"Cache-Control":                 {"no-store"},
+		"X-Content-Type-Options":        {"nosniff"},
+		"Content-Security-Policy":       {"default-src 'none'; sandbox"},
+		"Access-Control-Allow-Origin":   {"*"},
+		"Access-Control-Expose-Headers": {"ETag, Accept-Ranges, Content-Range, Retry-After, " + VersionHeader + ", " + ConfirmedHeader},
+	}
+	revalidatedCacheControl = []string{"no-cache, must-revalidate, no-transform"}
+)
 
 // Client is the part of *client.Client that answers requests.
 type Client interface {
@@ -48,6 +59,7 @@ type Client interface {
 type Handler struct {
 	client       Client
 	keyPrefix    string
+	ledgerID     protocol.Hash
 	logger       *slog.Logger
 	values       *valueCache
 	reader       sharedReader
@@ -57,9 +69,9 @@ type Handler struct {
 }
 
 // NewHandler returns a handler that maps the path /KEY to keyPrefix + KEY.
-func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
+func NewHandler(reader Client, ledgerID protocol.Hash, keyPrefix string, logger *slog.Logger) *Handler {
 	h := &Handler{
-		client: reader, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
+		client: reader, ledgerID: ledgerID, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
 		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, func() time.Duration { return stalledReadDelay }), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
@@ -70,11 +82,7 @@ func NewHandler(reader Client, keyPrefix string, logger *slog.Logger) *Handler {
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	header.Set("Cache-Control", "no-store")
-	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Content-Security-Policy", "default-src 'none'; sandbox")
-	header.Set("Access-Control-Allow-Origin", "*")
-	header.Set("Access-Control-Expose-Headers", "ETag, Accept-Ranges, Content-Range, Retry-After, "+VersionHeader+", "+ConfirmedHeader)
+	maps.Copy(header, commonHeader)
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 		h.serveKey(writer, request)
@@ -93,17 +101,21 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
 	header, path := writer.Header(), strings.TrimPrefix(request.URL.Path, "/")
 	key := h.keyPrefix + path
-	if err := protocol.ValidateKey(key); err != nil {
+	if err := protocol.ValidateKey(key); err != nil && key != "" {
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
-	item, err := h.readPath(request.Context(), path)
+	item, needsSlash, err := h.readPath(request.Context(), path)
 	if err != nil {
 		h.writeFailure(writer, request, err)
 		return
 	}
 	header.Set(VersionHeader, strconv.FormatUint(item.Version, 10))
 	header.Set(ConfirmedHeader, strconv.FormatBool(item.Confirmed))
+	if needsSlash {
+		redirectToDirectory(writer, request)
+		return
+	}
 	if !item.Found {
 		http.Error(writer, fmt.Sprintf("key %q is proven absent", key), http.StatusNotFound)
 		return
@@ -114,27 +126,7 @@ func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
 		return
 	}
 	defer h.values.release(item.ValueHash)
-	// A cache may store the value, but must revalidate each use, which is again a verified and attested read.
-	header.Set("Cache-Control", "no-cache, must-revalidate, no-transform")
-	header.Set("Content-Type", "application/octet-stream")
-	header.Set("ETag", `"`+item.ValueHash.String()+`"`)
-	http.ServeContent(writer, request, "", time.Time{}, bytes.NewReader(value))
-}
-
-// readPath reads the key that path spells, because ".", ".." and "//" are valid in a key. If that key
-// was never written, it reads the one without "." segments, which apt adds for a flat repository.
-func (h *Handler) readPath(ctx context.Context, path string) (client.Item, error) {
-	exact, err := h.readItem(ctx, h.keyPrefix+path)
-	if err != nil || exact.Version > 0 {
-		return exact, err
-	}
-	normalized := strings.Join(slices.DeleteFunc(strings.Split(path, "/"), func(segment string) bool { return segment == "." }), "/")
-	if normalized == path || normalized == "" {
-		return exact, nil
-	}
-	item, err := h.readItem(ctx, h.keyPrefix+normalized)
-	item.Confirmed = item.Confirmed && exact.Confirmed
-	return item, err
+	h.serveValue(writer, request, &item, value)
 }
 
 // readItem returns the current record of key with its value.

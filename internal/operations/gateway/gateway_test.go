@@ -40,7 +40,7 @@ func newTestHandler(items ...client.Item) (*Handler, *fakeClient) {
 	for _, item := range items {
 		fake.items[item.Key] = item
 	}
-	return NewHandler(fake, "p/", slog.New(slog.DiscardHandler)), fake
+	return NewHandler(fake, protocol.Hash{}, "p/", slog.New(slog.DiscardHandler)), fake
 }
 
 func sendRequest(handler http.Handler, method, target, header string) *httptest.ResponseRecorder {
@@ -85,7 +85,8 @@ func TestResponses(t *testing.T) {
 		if response.Code != test.status || response.Body.String() != test.body || header.Get(VersionHeader) != test.version {
 			t.Errorf("%+v: response is %d %q with headers %v", test, response.Code, response.Body, header)
 		}
-		if !strings.HasPrefix(header.Get("Cache-Control"), "no-") || header.Get("X-Content-Type-Options") != "nosniff" || strings.Contains(header.Get("Content-Type"), "html") {
+		if !strings.HasPrefix(header.Get("Cache-Control"), "no-") || header.Get("X-Content-Type-Options") != "nosniff" || !strings.Contains(header.Get("Content-Security-Policy"), "sandbox") ||
+			strings.Contains(header.Get("Content-Type"), "html") && header.Get("Content-Disposition") != "attachment" {
 			t.Errorf("%+v: headers %v allow a stale or sniffed response", test, header)
 		}
 	}

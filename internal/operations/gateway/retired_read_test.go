@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // retiredClient waits for a successor log until the deadline, as a client does during a key rotation.
@@ -22,7 +23,7 @@ func (retiredClient) GetIfChanged(ctx context.Context, _ string, _ uint64) (clie
 
 func TestQueuedRequestHasOneTimeoutDuringARotation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := NewHandler(retiredClient{}, "", slog.New(slog.DiscardHandler))
+		handler := NewHandler(retiredClient{}, protocol.Hash{}, "", slog.New(slog.DiscardHandler))
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		requests.Go(func() { sendRequest(handler, "GET", "/key", "") })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // slowClient takes a second to transfer a value of at least minCachedBytes.
@@ -32,7 +33,7 @@ func newSlowHandler() (*Handler, *slowClient) {
 	slow := &slowClient{fake: fakeClient{items: map[string]client.Item{
 		"large": newItem("large", 1, strings.Repeat("v", minCachedBytes)), "small": newItem("small", 1, "v"),
 	}}}
-	return NewHandler(slow, "", slog.New(slog.DiscardHandler)), slow
+	return NewHandler(slow, protocol.Hash{}, "", slog.New(slog.DiscardHandler)), slow
 }
 
 func TestConcurrentRequestsShareOneTransferAndDelayNoOtherKey(t *testing.T) {

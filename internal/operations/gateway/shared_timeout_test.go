@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // pausedClient answers nothing before resumeTime.
@@ -30,7 +31,7 @@ func TestQueuedRequestHasItsOwnTimeout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				handler := NewHandler(pausedClient{time.Now().Add(test.outage)}, "", slog.New(slog.DiscardHandler))
+				handler := NewHandler(pausedClient{time.Now().Add(test.outage)}, protocol.Hash{}, "", slog.New(slog.DiscardHandler))
 				var requests sync.WaitGroup
 				defer requests.Wait()
 				requests.Go(func() { sendRequest(handler, "GET", "/key", "") })

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // stallingClient answers only for the key "available".
@@ -26,7 +27,7 @@ func (stallingClient) GetIfChanged(ctx context.Context, key string, _ uint64) (c
 
 func TestUnavailableValuesDelayNoOtherKey(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		handler := NewHandler(stallingClient{}, "", slog.New(slog.DiscardHandler))
+		handler := NewHandler(stallingClient{}, protocol.Hash{}, "", slog.New(slog.DiscardHandler))
 		var requests sync.WaitGroup
 		defer requests.Wait()
 		for index := range 500 {

@@ -3,6 +3,7 @@
 package webserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -32,12 +33,16 @@ const (
 type Options struct {
 	Address                  string
 	CertificateFile, KeyFile string
+	// DrainTimeout is how long responses may continue after Serve's context ends. The default is shutdownTimeout.
+	DrainTimeout time.Duration
 }
 
 // Server is a bound port.
 type Server struct {
-	listener  net.Listener
-	tlsConfig *tls.Config
+	listener        net.Listener
+	tlsConfig       *tls.Config
+	connectionLimit int
+	drainTimeout    time.Duration
 }
 
 // Listen binds options.Address. Without a certificate it must be a loopback address.
@@ -46,7 +51,7 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: expected host:port", options.Address)
 	}
-	server := new(Server)
+	server := &Server{connectionLimit: min(maxConnections, inbound.GetConnectionLimit()), drainTimeout: cmp.Or(options.DrainTimeout, shutdownTimeout)}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		getCertificate, err := inbound.LoadCertificate(options.CertificateFile, options.KeyFile, slog.Default())
 		if err != nil {
@@ -60,7 +65,7 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	server.listener = netutil.LimitListener(listener, maxConnections)
+	server.listener = listener
 	return server, nil
 }
 
@@ -75,20 +80,20 @@ func (s *Server) GetURL() string {
 // Close releases the port. It may follow Serve.
 func (s *Server) Close() { _ = s.listener.Close() }
 
-// Serve serves handler until ctx ends, and then gives running requests shutdownTimeout to finish.
+// Serve serves handler until ctx ends, and then gives running requests Options.DrainTimeout to finish.
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	server := &http.Server{
 		Handler: limitRequests(handler), ConnContext: addConnToContext, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, ConnState: newIdleEvictor(s.connectionLimit),
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	inbound.SetIdleTimeout(server, idleTimeout)
-	failure := make(chan error, 1)
+	failure, listener := make(chan error, 1), netutil.LimitListener(s.listener, s.connectionLimit)
 	go func() {
 		if s.tlsConfig != nil {
-			failure <- server.ServeTLS(s.listener, "", "")
+			failure <- server.ServeTLS(listener, "", "")
 		} else {
-			failure <- server.Serve(s.listener)
+			failure <- server.Serve(listener)
 		}
 	}()
 	select {
@@ -96,7 +101,7 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 		return err
 	case <-ctx.Done():
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.drainTimeout)
 	defer cancel()
 	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		return err

@@ -1,0 +1,97 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"mime"
+	"net/http"
+	"net/url"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	indexName = "index.html"
+	// Each log has 2^25 seconds of Last-Modified values: one half for a key's offset, and one for its versions.
+	// Later versions and logs have none, so every value is before 2021.
+	datedVersionCount, datedGenerationCount = 1 << 24, 48
+)
+
+// readPath reads the key that urlPath spells, because ".", ".." and "//" are valid in a key. If that key was never written,
+// it reads the one without "." segments, which apt adds for a flat repository, and then the index page.
+// needsSlash says that only the index page exists and urlPath lacks the final slash.
+func (h *Handler) readPath(ctx context.Context, urlPath string) (item client.Item, needsSlash bool, err error) {
+	normalized := strings.Join(slices.DeleteFunc(strings.Split(urlPath, "/"), func(segment string) bool { return segment == "." }), "/")
+	isDirectory := normalized == "" || strings.HasSuffix(normalized, "/")
+	index := normalized + indexName
+	if !isDirectory {
+		index = normalized + "/" + indexName
+	}
+	candidates := slices.Compact([]string{urlPath, normalized})
+	if path.Ext(normalized) == "" { // Updaters poll for absent files, which would cost a second read.
+		candidates = append(candidates, index)
+	}
+	isConfirmed := true
+	for _, candidate := range candidates {
+		if protocol.ValidateKey(h.keyPrefix+candidate) != nil {
+			continue
+		}
+		next, err := h.readItem(ctx, h.keyPrefix+candidate)
+		if err != nil {
+			return item, false, err
+		}
+		if needsSlash = candidate == index && !isDirectory; needsSlash && !next.Found {
+			needsSlash = false
+			break
+		}
+		if item, isConfirmed = next, isConfirmed && next.Confirmed; item.Version > 0 {
+			break
+		}
+	}
+	item.Confirmed = isConfirmed
+	return item, needsSlash, nil
+}
+
+// redirectToDirectory uses a relative reference, which also holds behind a proxy that adds a path prefix.
+func redirectToDirectory(writer http.ResponseWriter, request *http.Request) {
+	location := url.URL{Path: "./" + path.Base(request.URL.Path) + "/", RawQuery: request.URL.RawQuery}
+	writer.Header().Set("Location", location.String())
+	writer.WriteHeader(http.StatusMovedPermanently)
+}
+
+func (h *Handler) serveValue(writer http.ResponseWriter, request *http.Request, item *client.Item, value []byte) {
+	header := writer.Header()
+	// A cache may store the value, but must revalidate each use, which is again a verified and attested read.
+	header["Cache-Control"] = revalidatedCacheControl
+	header.Set("Content-Type", cmp.Or(mime.TypeByExtension(path.Ext(item.Key)), "application/octet-stream"))
+	header.Set("Content-Disposition", "attachment") // With the sandbox and nosniff, it keeps a browser from showing a value as a page.
+	header.Set("Etag", `"`+item.ValueHash.String()+`"`)
+	modified := h.computeModificationTime(item)
+	if since, err := http.ParseTime(request.Header.Get("If-Unmodified-Since")); err == nil && !since.Equal(modified) && request.Header.Get("If-Match") == "" {
+		writer.WriteHeader(http.StatusPreconditionFailed)
+		return
+	}
+	// ServeContent, curl and wget would take an earlier date for an unchanged value. Only an equal one is.
+	if since, err := http.ParseTime(request.Header.Get("If-Modified-Since")); err == nil && since.After(modified) {
+		modified = time.Time{}
+	}
+	http.ServeContent(writer, request, "", modified, bytes.NewReader(value))
+}
+
+// computeModificationTime returns a date that identifies the item's value, or the zero time (journal/gateway-validators.md).
+// The offset separates the versions of two keys behind one URL, and those of a cluster that was created again.
+func (h *Handler) computeModificationTime(item *client.Item) time.Time {
+	if !item.Confirmed || item.Version >= datedVersionCount || item.Generation >= datedGenerationCount {
+		return time.Time{}
+	}
+	digest := protocol.HashBytes(append(h.ledgerID[:], item.Key...))
+	offset := binary.BigEndian.Uint64(digest[:]) % datedVersionCount
+	return time.Unix(int64(2*datedVersionCount*item.Generation+offset+item.Version), 0)
+}

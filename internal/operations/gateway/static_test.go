@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+)
+
+func TestIndexPagesAndMediaTypes(t *testing.T) {
+	handler, _ := newTestHandler(newItem("p/index.html", 1, "root"), newItem("p/a b/index.html", 1, "page"), newItem("p/exact/", 1, "exact"), newItem("p/exact/index.html", 1, "page"),
+		client.Item{Key: "p/deleted/", Version: 2}, newItem("p/deleted/index.html", 1, "page"), client.Item{Key: "p/gone/index.html", Version: 2}, newItem("p/a.json", 1, "{}"))
+	for _, test := range []struct {
+		target                    string
+		status                    int
+		body, mediaType, location string
+	}{
+		{"/", 200, "root", "text/html", ""},
+		{"/a%20b/", 200, "page", "text/html", ""},
+		{"/a%20b?q=1", 301, "", "", "./a%20b/?q=1"},
+		{"/exact/", 200, "exact", "application/octet-stream", ""},
+		{"/a.json", 200, "{}", "application/json", ""},
+		{"/deleted/", 404, "key", "text/plain", ""},
+		{"/gone", 404, "key", "text/plain", ""},
+	} {
+		response := sendRequest(handler, "GET", test.target, "")
+		header := response.Header()
+		if response.Code != test.status || !strings.HasPrefix(response.Body.String(), test.body) || !strings.HasPrefix(header.Get("Content-Type"), test.mediaType) || header.Get("Location") != test.location {
+			t.Errorf("%+v: response is %d %q with headers %v", test, response.Code, response.Body, header)
+		}
+	}
+}
+
+func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
+	handler, fake := newTestHandler()
+	setItem := func(generation, version uint64, isConfirmed bool) {
+		item := newItem("p/key", version, "value")
+		item.Generation, item.Confirmed = generation, isConfirmed
+		fake.items[item.Key] = item
+	}
+	setItem(1, 5, true)
+	date := sendRequest(handler, "GET", "/key", "").Header().Get("Last-Modified")
+	for _, test := range []struct {
+		generation, version          uint64
+		isConfirmed, isSame, isDated bool
+	}{
+		{1, 5, true, true, true}, {1, 6, true, false, true}, {2, 5, true, false, true}, {2, 4, true, false, true},
+		{1, 4, true, false, false}, {0, 5, true, false, false}, {1, 5, false, false, false}, {0, 5 + 2*datedVersionCount, true, false, false},
+	} {
+		setItem(test.generation, test.version, test.isConfirmed)
+		revalidated := sendRequest(handler, "GET", "/key", "If-Modified-Since: "+date)
+		request, resumed := httptest.NewRequest("GET", "/key", nil), httptest.NewRecorder()
+		request.Header = http.Header{"Range": {"bytes=2-"}, "If-Range": {date}}
+		handler.ServeHTTP(resumed, request)
+		statuses, expected := [3]int{revalidated.Code, resumed.Code, sendRequest(handler, "GET", "/key", "If-Unmodified-Since: "+date).Code}, [3]int{200, 200, 412}
+		if test.isSame {
+			expected = [3]int{304, 206, 200}
+		}
+		if statuses != expected || !test.isSame && (revalidated.Header().Get("Last-Modified") != "") != test.isDated {
+			t.Errorf("%+v: statuses are %v, expected %v; headers are %v", test, statuses, expected, revalidated.Header())
+		}
+	}
+}

@@ -1,0 +1,23 @@
+# `Last-Modified` without a clock
+
+## Problem
+
+apt ignores `ETag`. It resumes with `If-Range: DATE` and revalidates with `If-Modified-Since`, so without `Last-Modified` it never resumed and never got a 304.
+No time in the log is proven, and a date that hides a changed value would hide a revocation.
+
+| Date | Flaw |
+| --- | --- |
+| When this gateway first saw the value | Differs between gateways and restarts, and two changes can share a second |
+| 30 bits of the value's hash | A thief can search for a value with the date of the good one, so that restoring the good one gives 304 |
+| Generation and version | A cluster that is created again behind the same URL starts at the same numbers. So does a key that hides an index page |
+| Those, plus an offset from the ledger ID and the key (chosen) | Such a pair collides with probability 2^-24 |
+
+Matching by equality in the gateway is not enough. `curl -z` and `wget -N` compare the dates themselves, and discard a 200 whose date is not later than their file's, which is often the time of the download.
+So a response omits `Last-Modified` if the request names a later date. Such a client always downloads, which is slow but right.
+
+An unconfirmed version can be given to another value after a restore, so it has no date.
+
+# Pages
+
+pip needs `text/html`, which a browser would render. The sandbox stops scripts and forms but not a misleading page, so every value is also an attachment. pip and apt ignore that header.
+The redirect from `/name` to `/name/` needs a second read. Updaters poll for absent files such as the next `root.json`, so names with an extension skip it.
