@@ -308,7 +308,7 @@ func (e *IndexedEntry) Code(c *wire.Codec) {
 	e.Entry.Code(c)
 }
 
-// WriteResult answers one write; exactly one field is set.
+// WriteResult answers one write; either Holder or Refusal is set.
 type WriteResult struct {
 	// Holder is the entry that holds the write's key and version. If it holds
 	// the submitted write, this is its receipt, also for a retry. If it holds
@@ -316,10 +316,17 @@ type WriteResult struct {
 	Holder *IndexedEntry
 	// Refusal is unsigned, so it leaves the outcome unknown.
 	Refusal *Refusal
+	// Latest may follow the Holder of another write if the submitted one has entry format 2. It is a later entry
+	// of the key, normally its last one under the checkpoint, so the next attempt needs no read.
+	Latest *IndexedEntry `sample:"-"`
 }
 
 // Code implements wire.Message.
-func (r *WriteResult) Code(c *wire.Codec) { wire.Union(c, wire.Case(&r.Holder), wire.Case(&r.Refusal)) }
+func (r *WriteResult) Code(c *wire.Codec) {
+	if wire.Union(c, wire.Case(&r.Holder), wire.Case(&r.Refusal), wire.Case(&r.Latest)); r.Latest != nil {
+		wire.Required(c, &r.Holder)
+	}
+}
 
 // WriteResponse is the receipt of a WriteRequest.
 type WriteResponse struct {
@@ -354,6 +361,15 @@ func (l *Log) VerifyWrite(views Views, request *WriteRequest, response *WriteRes
 			return Frontier{}, fmt.Errorf("receipt does not hold key %q version %d", submitted.Key, submitted.Version)
 		}
 		if err := proven.CheckLeaf(result.Holder.Index, result.Holder.Entry.LeafHash()); err != nil {
+			return Frontier{}, err
+		}
+		if result.Latest == nil {
+			continue
+		}
+		if latest := result.Latest.Entry.Write; latest == nil || latest.Key != held.Key || latest.Version <= held.Version {
+			return Frontier{}, fmt.Errorf("the latest entry does not hold key %q above version %d", held.Key, held.Version)
+		}
+		if err := proven.CheckLeaf(result.Latest.Index, result.Latest.Entry.LeafHash()); err != nil {
 			return Frontier{}, err
 		}
 	}

@@ -73,6 +73,7 @@ func (r *replica) startResponses(index uint64, batch *sequencing.Batch, sequence
 		return nil
 	}
 	r.reservations.recordResults(batch.Writes, sequenced.Results, r.writes.Add)
+	r.resumeChainedCalls(batch.Writes, sequenced.Results)
 	previous, keyCount := r.proofs, 0
 	for _, pending := range tick.Submissions {
 		keyCount += pending.Requests.countKeys()

@@ -80,6 +80,7 @@ type replica struct {
 	writeShares     *admission.ShareQueue[*writeCall]
 	recentSigners   recentSigners
 	reservations    keyReservations
+	chains          writeChains
 	// firstChecks verifies this replica's writes, and secondChecks those of others.
 	firstChecks, secondChecks signatureStage
 	// largeAnswers send the responses of signed ticks, which the admission limits bound.

@@ -17,8 +17,14 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// maxRequestUploads of the large values of one request are staged at a time.
-const maxRequestUploads = 16
+const (
+	// maxRequestUploads of the large values of one request are staged at a time.
+	maxRequestUploads = 16
+	// maxLatestEntries of one response fit in its range proof, beside the views and the holders.
+	maxLatestEntries = (protocol.MaxProofCuts-protocol.MaxViews-1)/2 - protocol.MaxRequestWrites
+	// maxNewerVersions bounds the entries beyond a response's checkpoint that the search for the latest one skips.
+	maxNewerVersions = 256
+)
 
 var errDirectoryChanged = errors.New("the directory has changed since the request arrived; send it again")
 
@@ -34,6 +40,8 @@ type writeCall struct {
 	wasUnapplied bool
 	// results has one element per write. One that is refused at admission is not submitted.
 	results []directory.WriteResult
+	// latestEntries has, by index, the protocol.WriteResult.Latest of a write.
+	latestEntries map[int]*protocol.IndexedEntry
 	// omittedValues has, by index, why a write was submitted with neither its large value nor a certificate.
 	omittedValues map[int]error
 	// cost is what the call holds of maxPendingWriteBytes.
@@ -70,6 +78,11 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 		}
 		r.failRequests(&requestGroup{writes: refused[index : index+1]}, err)
 	}
+	r.submitDueWrites(r.orderChainedCalls(calls))
+}
+
+// submitDueWrites keeps the order of the small calls. The caller holds writeShareMutex.
+func (r *replica) submitDueWrites(calls []*writeCall) {
 	if len(calls) == 0 {
 		return
 	}
@@ -82,8 +95,7 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 	for _, call := range calls {
 		call.results, call.partCost = make([]directory.WriteResult, len(call.request.Writes)), partCost
 		switch {
-		case slices.ContainsFunc(call.request.Writes, isLargeValue), len(call.isValid) < len(call.request.Writes),
-			sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request)) > partCost:
+		case call.needsParts(partCost):
 			r.startPart(call)
 		case call.isLarge():
 			large = append(large, call)
@@ -93,6 +105,12 @@ func (r *replica) submitWrites(arrivals []*writeCall) {
 	}
 	r.submitWriteCalls(small)
 	r.submitWriteCalls(large)
+}
+
+// needsParts reports whether w is submitted by its own goroutine.
+func (w *writeCall) needsParts(partCost int) bool {
+	writes := w.request.Writes
+	return slices.ContainsFunc(writes, isLargeValue) || len(w.isValid) < len(writes) || sequencing.GetWriteCost(len(writes), len(w.call.Request)) > partCost
 }
 
 func (r *replica) startPart(call *writeCall) {
@@ -170,7 +188,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
-		if call.results[index].Refusal = r.checkAggregatorSpace(&next); call.results[index].Refusal != nil {
+		if call.results[index].Refusal = cmp.Or(r.checkActivation(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
 			continue
 		}
 		if isLargeValue(next) {
@@ -181,6 +199,20 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 		valid = append(valid, next)
 	}
 	return valid
+}
+
+// checkActivation refuses an activation for another ledger, and one that validators with earlier rules would take for evidence.
+func (r *replica) checkActivation(write *protocol.Write) error {
+	if write.Key != protocol.ActivationKey {
+		return nil
+	}
+	switch view := r.ledger.view.Load(); {
+	case write.Binding != r.log.NewActivation(r.ledger.ledgerID).Binding:
+		return protocol.Errorf(protocol.CodeInvalid, "the activation is not signed for ledger %s", r.ledger.ledgerID)
+	case view == nil || !view.final.HasRulesVersion(4):
+		return protocol.Errorf(protocol.CodeUnavailable, "entry format 2 needs rules version 4, which is not final; upgrade all validators first")
+	}
+	return nil
 }
 
 // isAuthorized reports whether the signer may write the key in this replica's current state.
@@ -205,8 +237,7 @@ func (r *replica) canFollow(earlier []protocol.WriteWithValue, write protocol.Wr
 
 // isVersionFree reports whether this replica has applied no write with the key and version of write.
 func (r *replica) isVersionFree(write *protocol.Write) bool {
-	var current directory.Lookup
-	return r.store.Read(write.Key, &current) == nil && (current.Proof.Record == nil || current.Proof.Record.Version < write.Version)
+	return r.store.GetVersion(write.Key) < write.Version
 }
 
 // takeResults consumes the results of the writes that were submitted, and returns the rest.
@@ -265,10 +296,35 @@ func (r *replica) findHolders(call *writeCall, size uint64) {
 			if protocol.HasCode(result.Refusal, protocol.CodeConflict) || *holder.Entry.Write == *write {
 				call.results[index] = directory.WriteResult{IndexedEntry: holder}
 			}
+			if protocol.HasCode(result.Refusal, protocol.CodeConflict) && *holder.Entry.Write != *write && write.Binding.HasFormat2() {
+				r.addLatestEntry(call, index, size)
+			}
 		case protocol.HasCode(err, protocol.CodeUnavailable) && r.isHistoryLost.Load():
 			call.results[index].Refusal = protocol.Errorf(protocol.CodePruned, "no replica has the entry of key %q version %d", write.Key, write.Version)
 		case err != nil && !protocol.HasCode(err, protocol.CodeNotFound):
 			call.results[index].Refusal = err
+		}
+	}
+}
+
+// addLatestEntry gives the write at index the last entry of its key below size, unless an earlier write of call has that.
+func (r *replica) addLatestEntry(call *writeCall, index int, size uint64) {
+	write := &call.request.Writes[index].Write
+	for _, latest := range call.latestEntries {
+		if latest.Entry.Write.Key == write.Key {
+			return
+		}
+	}
+	currentVersion := r.store.GetVersion(write.Key)
+	for version := currentVersion; version > write.Version && currentVersion-version < maxNewerVersions && len(call.latestEntries) < maxLatestEntries; version-- {
+		if latest, err := r.store.FindWrite(write.Key, version); err != nil {
+			return // The client reads the version instead.
+		} else if latest.Index < size {
+			if call.latestEntries == nil {
+				call.latestEntries = map[int]*protocol.IndexedEntry{}
+			}
+			call.latestEntries[index] = &latest
+			return
 		}
 	}
 }
@@ -281,6 +337,9 @@ func (r *replica) answerWrite(call *writeCall, frame responseFrame) {
 	for position := range call.results {
 		if result := &call.results[position]; result.Refusal == nil {
 			response.Results[position].Holder, indexes = &result.IndexedEntry, append(indexes, result.Index)
+			if latest := call.latestEntries[position]; latest != nil {
+				response.Results[position].Latest, indexes = latest, append(indexes, latest.Index)
+			}
 		} else if refusal, ok := errors.AsType[*protocol.Error](result.Refusal); ok && refusal.Code < protocol.CodeOverloaded {
 			response.Results[position].Refusal = &protocol.Refusal{Error: *refusal}
 		} else {

@@ -47,10 +47,24 @@ export const WriteRequest = struct({ writes: list(struct({ write: Write, value: 
 export type WriteRequest = Infer<typeof WriteRequest>;
 
 /** The entry that holds the write's key and version, or an unsigned refusal. */
-const WriteResult = union({
-  holder: struct({ index: uint, entry: Entry }),
+const IndexedEntry = struct({ index: uint, entry: Entry });
+const WriteResultUnion = union({
+  holder: IndexedEntry,
   refusal: struct({ status: boundedUint(599), message: string(16 * MAX_KEY_BYTES) }),
+  latest: IndexedEntry,
 });
+
+/** `latest` is a later entry of the key than `holder`, which then follows it. Only a write of entry format 2 gets one. */
+const WriteResult: typeof WriteResultUnion = {
+  write(writer, result) {
+    WriteResultUnion.write(writer, result.latest ? { latest: result.latest } : result);
+    if (result.latest && result.holder) IndexedEntry.write(writer, result.holder);
+  },
+  read(reader) {
+    const result = WriteResultUnion.read(reader);
+    return result.latest ? { ...result, holder: IndexedEntry.read(reader) } : result;
+  },
+};
 
 /** The receipt of a {@link WriteRequest}. */
 export const WriteResponse = struct({ checkpoint: Checkpoint, proof: RangeProof, results: list(WriteResult, MAX_REQUEST_WRITES) });
@@ -158,7 +172,7 @@ export async function verifyWrite(log: Log, views: View[], request: WriteRequest
   const { checkpoint, results } = response;
   const proven = verifyExtension(views, response);
   check(results.length === request.writes.length, `response has ${results.length} results; expected ${request.writes.length}`);
-  for (const [index, { holder }] of results.entries()) {
+  for (const [index, { holder, latest }] of results.entries()) {
     if (!holder) continue;
     const { key, version } = getElement(request.writes, index).write;
     check(
@@ -166,6 +180,12 @@ export async function verifyWrite(log: Log, views: View[], request: WriteRequest
       `receipt does not hold ${describeVersion({ key, version })}`,
     );
     proven.checkLeaf(holder.index, hashEntry(holder.entry));
+    if (!latest) continue;
+    check(
+      latest.entry.write?.key === key && latest.entry.write.version > version,
+      `the latest entry is not above ${describeVersion({ key, version })}`,
+    );
+    proven.checkLeaf(latest.index, hashEntry(latest.entry));
   }
   await log.verifyCheckpoint(checkpoint);
   return proven.frontier;
