@@ -29,6 +29,8 @@ type outboxDriver struct {
 	notifierDone chan struct{}
 	// isResendAllowed overrides Options.ManualResend.
 	isResendAllowed bool
+	// hasReadFormat says that a confirmed read has shown whether the log is upgraded.
+	hasReadFormat bool
 	// isCommitScheduled says that a timer repeats a failed commit.
 	isCommitScheduled bool
 	// progressApplied is not nil while the Store's receipted writes await their first applyProgress, which closes it.

@@ -87,8 +87,12 @@ func (c *Client) readVersions(call *outboxCall, request *outbox.Request) error {
 	if request.IsOptional {
 		ctx = disableConfirmationRetries(ctx)
 	}
-	err := c.readRecords(ctx, request.Keys, func(_ string, record *protocol.Write, _ *readExchange) {
-		if record != nil {
+	err := c.readRecords(ctx, c.listOutboxKeys(request), func(key string, record *protocol.Write, exchange *readExchange) {
+		if key == protocol.ActivationKey {
+			if exchange.isConfirmed {
+				c.recordActivation(record)
+			}
+		} else if record != nil {
 			finished.Holders = append(finished.Holders, outbox.Holder{Write: *record})
 		}
 	})
@@ -99,11 +103,20 @@ func (c *Client) readVersions(call *outboxCall, request *outbox.Request) error {
 }
 
 func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
-	observed, err := c.observeDurableRecords(call.ctx, request.Keys)
+	observed, err := c.observeDurableRecords(call.ctx, c.listOutboxKeys(request))
 	if err != nil {
 		return err
 	}
 	finished := outbox.ReadFinished{Call: call.id}
+	if first := &observed[0]; first.observation.Key == protocol.ActivationKey && first.log.IsActivation(first.observation.Record()) {
+		c.changeOutbox(func(*outboxDriver) {
+			if err = c.checkResponseLog(first.log); err == nil {
+				c.recordActivation(first.observation.Record())
+				c.handleOutboxEvent(finished) // The outbox repeats the inspection.
+			}
+		})
+		return err
+	}
 	var observations []*protocol.Observation
 	for index := range observed {
 		current, search := &observed[index].observation, outbox.Search{}

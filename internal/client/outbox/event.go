@@ -166,3 +166,7 @@ type PreviousReceiptSaved struct {
 	OperationID protocol.OperationID
 	Receipt     Receipt
 }
+
+// FormatActivated says that a confirmed head of the current log has the activation of entry format 2, whose binding is Binding.
+// No write of format 1 can apply after it, so such a write is inspected and signed again, like one for an earlier log.
+type FormatActivated struct{ Binding protocol.Binding }

@@ -15,6 +15,8 @@ type request struct {
 	Request
 	// logID is that of the log at the start. A response of a replaced log decides nothing.
 	logID protocol.Hash
+	// hasFormat2 is the known entry format at the start.
+	hasFormat2 bool
 	// busyQueues are those whose first pending write the request sends or inspects.
 	busyQueues []*keyQueue
 	// readers are the tasks that a Read serves.
@@ -110,7 +112,7 @@ func (o *Outbox) startRequest(c *call, started *request) {
 	for _, queue := range started.busyQueues {
 		queue.isBusy = true
 	}
-	started.logID, c.request, o.effects.Request = o.config.Log.ID, started, &started.Request
+	started.logID, started.hasFormat2, c.request, o.effects.Request = o.config.Log.ID, o.HasFormat2(), started, &started.Request
 }
 
 // finishRequest returns the request of c, and releases what it holds.

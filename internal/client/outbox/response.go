@@ -116,7 +116,7 @@ func (o *Outbox) failSend(send *request, err error) bool {
 func (e ReadFinished) apply(o *Outbox) {
 	c := o.calls[e.Call]
 	read := o.finishRequest(c)
-	if read.logID != o.config.Log.ID {
+	if o.isOutdated(read) {
 		return
 	}
 	holders, records := map[string][]Holder{}, map[string]*protocol.Write{}

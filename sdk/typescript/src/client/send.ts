@@ -3,7 +3,7 @@ import { TallyrodError } from "../errors.js";
 import { getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
-import { describeVersion, type Write } from "../protocol/write.js";
+import { ACTIVATION_KEY, describeVersion, hasFormat2, type Write } from "../protocol/write.js";
 import { StatusError } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
@@ -47,6 +47,8 @@ export function endRequest(outbox: Outbox, call: OutboxCall, error: unknown): vo
 export class Sender {
   /** The running background requests by the key that they keep busy. */
   readonly #resends = new Map<string | undefined, Scope>();
+  /** Says that a confirmed read has shown whether the log is upgraded to entry format 2. */
+  #hasReadFormat = false;
 
   constructor(
     private readonly context: Context,
@@ -205,10 +207,21 @@ export class Sender {
       const { value, valueHash } = getElement(await readItems(exchanger, call, [{ key: getElement(keys, 0), knownVersion: 0 }]), 0);
       return (outbox) => finishValueFetch(outbox, coreCall, value, valueHash);
     }
+    // An upgrade after the first version read shows as a refused write, which an inspection follows.
+    const readsFormat = !hasFormat2(this.outbox.core.logBinding) && (kind === "inspect" || !this.#hasReadFormat);
+    const readKeys = readsFormat ? [ACTIVATION_KEY, ...keys] : keys;
     const { holders, isConfirmed, tickReceipt } = await (kind === "read"
-      ? readRecords(exchanger, { ...call, omitsRetries: isOptional }, keys)
-      : this.#readConfirmed(call, keys));
+      ? readRecords(exchanger, { ...call, omitsRetries: isOptional }, readKeys)
+      : this.#readConfirmed(call, readKeys));
     if (kind === "inspect" && !isConfirmed) await history.waitUntilSaved(scope, tickReceipt);
+    const activation = holders[0]?.write.key === ACTIVATION_KEY ? holders.shift()?.write : undefined;
+    this.#hasReadFormat ||= isConfirmed;
+    if (activation && (isConfirmed || kind === "inspect") && this.context.network.log.isActivation(activation)) {
+      return (outbox) => {
+        if (outbox.logId === tickReceipt.log) outbox.logBinding = activation.binding;
+        finishRead(outbox, coreCall, holders, []);
+      };
+    }
     const savedReceipts: WriteReceipt[] = [];
     for (const { key, searchedVersions, previousWrites } of searches) {
       const keyVersion = holders.find(({ write }) => write.key === key)?.write.version ?? 0;

@@ -1,6 +1,6 @@
 import { TallyrodError } from "../../errors.js";
 import type { Hex } from "../../protocol/bytes.js";
-import { getRegistrationKey, MAX_VALUE_BYTES } from "../../protocol/write.js";
+import { getRegistrationKey, hasFormat2, MAX_VALUE_BYTES } from "../../protocol/write.js";
 import { advanceTask, detachCall, findUnsent, isNext, listOpenTasks, needsRead, type OutboxCall, type Task } from "./call.js";
 import { findCanceled } from "./cancel.js";
 import type { Outbox } from "./outbox.js";
@@ -38,6 +38,8 @@ export interface OutboxRequest {
   refusedBy: string[];
   /** The log at the start. A response of a replaced log decides nothing. */
   logId: Hex;
+  /** The known entry format at the start. */
+  hasFormat2: boolean;
   /** The queues whose first pending write the request sends or inspects. */
   busyQueues: KeyQueue[];
   /** The tasks that a read serves. */
@@ -115,6 +117,7 @@ function startRequest(outbox: Outbox, call: OutboxCall, kind: OutboxRequest["kin
     busyQueues: [],
     readers: [],
     logId: outbox.logId,
+    hasFormat2: hasFormat2(outbox.logBinding),
     ...fields,
   };
   for (const queue of request.busyQueues) queue.isBusy = true;

@@ -1,6 +1,6 @@
 import { hasCode, TallyrodError } from "../../errors.js";
 import { check, getElement } from "../../protocol/check.js";
-import { describeVersion, getRegistrationKey, type Write } from "../../protocol/write.js";
+import { describeVersion, getRegistrationKey, hasFormat2, type Write } from "../../protocol/write.js";
 import { getHttpStatus, NO_SPACE_STATUS, TOO_LARGE_STATUS } from "../../routing/status-error.js";
 import { UnconfirmedError, type WriteReceipt } from "../results.js";
 import { completeWrite, detachCall, detachWrite, failTask, type OutboxCall } from "./call.js";
@@ -131,7 +131,8 @@ function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean 
  */
 export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], savedReceipts: WriteReceipt[]): void {
   const read = finishRequest(outbox, call);
-  if (read.logId !== outbox.logId) return;
+  // An inspection that began before the activation may show a state in which a write of format 1 could still apply.
+  if (read.logId !== outbox.logId || (read.kind === "inspect" && read.hasFormat2 !== hasFormat2(outbox.logBinding))) return;
   const records = new Map(holders.map(({ write }) => [write.key, write]));
   const getVersion = (key: string) => records.get(key)?.version ?? 0;
   const isRegistered = (key: string) => recordRegistration(outbox, key, records.get(key));
