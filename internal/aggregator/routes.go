@@ -55,6 +55,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteBundleProof, maxQueryBytes, handleWire(maxBundleProofCalls, a.handleBundleProof))
 	server.Handle(protocol.RouteLogProof, maxQueryBytes, handleWire(maxProofCalls, a.handleLogProof))
 	a.registerLogRoutes()
+	a.registerMemberRead()
 	a.node.HandleSigned(a.identity, api.RouteCompareLog, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *api.CompareRequest) (wire.Message, error) {
 		return a.compareLog(request), nil
 	}))

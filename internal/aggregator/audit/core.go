@@ -10,6 +10,7 @@ package audit
 import (
 	"cmp"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/effect"
 	"github.com/tallyrod/tallyrod/internal/poster"
@@ -48,6 +49,8 @@ type Log interface {
 	// ListMissingValues returns the writes beyond the first size entries whose values are current and not durable.
 	// The initial records count as the first entry. isComplete is false if there may be more.
 	ListMissingValues(size uint64) (missing []MissingValue, isComplete bool)
+	// LocateRecords returns the current records of keys, all at head.
+	LocateRecords(keys []string) (records []api.RecordLocation, head protocol.TreeHead, err error)
 	HeadAt(size uint64) (protocol.TreeHead, error)
 	ReadNode(protocol.NodeID) (protocol.Hash, error)
 	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.

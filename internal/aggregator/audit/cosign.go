@@ -15,6 +15,8 @@ type cosigner struct {
 	membership *Membership
 	// hasHandover says that a quorum of each earlier configuration has stopped, and its last heads are among the views.
 	hasHandover bool
+	// hasCaughtUp says that the log has contained every view that this node recovered, while it knew of no evidence.
+	hasCaughtUp bool
 	latest      *protocol.Cosignature
 }
 
@@ -44,10 +46,10 @@ func (c *Core) GetMembership() (*Membership, error) {
 // the log's checkpoint, or nil if there is none. During a suspension it returns only the cause.
 func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	c.refreshLog()
-	if suspension := c.findSuspension(); suspension != "" {
+	suspension, state := c.findSuspension(), &c.cosigner
+	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue; suspension != "" {
 		return nil, suspension
 	}
-	state := &c.cosigner
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
 		c.cosignedHeads[c.header.epoch] = head
 		state.latest = new(state.membership.Cosign(head, state.membership.Member, c.config.Key))

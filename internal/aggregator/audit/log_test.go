@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -41,6 +42,21 @@ func (l *memoryLog) GetStatus() audit.LogStatus {
 
 func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue, isComplete bool) {
 	return slices.DeleteFunc(slices.Clone(l.missingValues), func(value audit.MissingValue) bool { return value.Index < size }), !l.isUnscanned
+}
+
+func (l *memoryLog) LocateRecords(keys []string) ([]api.RecordLocation, protocol.TreeHead, error) {
+	records := make([]api.RecordLocation, len(keys))
+	for index := range l.status.Size {
+		var entry protocol.Entry
+		if err := wire.Decode(l.entries.Entries[index], &entry); err != nil {
+			return nil, protocol.TreeHead{}, err
+		}
+		if write := entry.Write; write != nil && slices.Contains(keys, write.Key) {
+			records[slices.Index(keys, write.Key)] = api.RecordLocation{Hash: write.Hash(), LogSize: index + 1}
+		}
+	}
+	head, err := l.HeadAt(l.status.Size)
+	return records, head, err
 }
 
 func (l *memoryLog) GetCheckpointSize() uint64 { return l.status.Checkpoint.Size }

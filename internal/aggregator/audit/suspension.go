@@ -52,10 +52,16 @@ func (s *suspensionState) Code(c *wire.Codec) {
 
 func (c *Core) putSuspension() { c.putValue(string(kindSuspension), &c.suspension) }
 
+// hasTakenOver reports whether membership is that of the active configuration, whose handover is complete.
+func (c *Core) hasTakenOver(membership *Membership) bool {
+	c.cosigner.hasHandover = c.cosigner.hasHandover || (membership.ConfigurationSequence == c.handover.sequence && c.isHandoverComplete())
+	return c.cosigner.hasHandover && membership.ConfigurationSequence == c.handover.sequence
+}
+
 func (c *Core) findSuspension() Suspension {
 	membership, err := c.GetMembership()
-	if err == nil && !c.cosigner.hasHandover {
-		c.cosigner.hasHandover = membership.ConfigurationSequence == c.handover.sequence && c.isHandoverComplete()
+	if err == nil {
+		c.hasTakenOver(membership)
 	}
 	switch {
 	case c.isConvicted() || (c.tip != nil && c.tip.ConvictionCount > 0):

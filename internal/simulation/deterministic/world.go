@@ -114,6 +114,7 @@ type world struct {
 	supersededSize uint64
 	history
 	stagingChecks
+	memberReads memberReads
 
 	// cheatedEpochs has the covering epochs of the cheated attestations that aggregators took.
 	cheatedEpochs        map[uint64]bool
@@ -256,6 +257,7 @@ func (w *world) runStep() {
 	}
 	w.checkWrites()
 	w.tickStaging()
+	w.tickMemberReads()
 	w.checkVerdictDelay()
 }
 

@@ -1,0 +1,79 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// ClaimRecords returns what this node may sign about keys for a client that reads without the provider (journal/member-reads.md).
+// It goes on after a conviction, and while the provider withholds something, since neither removes a head from the log.
+func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim, error) {
+	c.refreshLog()
+	membership, err := c.GetMembership()
+	if err != nil {
+		return nil, nil, err
+	}
+	if cause := c.findReadSuspension(membership); cause != "" {
+		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator answers no reads; its suspension is %q", cause)
+	}
+	records, head, err := c.config.Log.LocateRecords(keys)
+	if err != nil {
+		return nil, nil, err
+	}
+	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
+	for index := range keys {
+		claims[index] = c.claimRecord(records[index], confirmedSize)
+	}
+	if !c.containsHead(head) {
+		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "a snapshot has replaced this aggregator's log")
+	}
+	return membership, claims, nil
+}
+
+// findReadSuspension returns the cause for which the log may lack a confirmed write, or a migration may lack one of the log.
+func (c *Core) findReadSuspension(membership *Membership) Suspension {
+	switch {
+	case c.suspension.isRetired:
+		return SuspensionRetired
+	case !c.hasTakenOver(membership):
+		return SuspensionHandover
+	case c.lacksRetainedHead(), !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership):
+		return SuspensionMissingView
+	case c.lacksValues(membership):
+		return SuspensionMissingValue
+	}
+	return ""
+}
+
+// containsEveryPeerHead stands for hasCaughtUp after a conviction, when a conflicting view may be that of a victim or a confirmed one.
+// The heads of 2f peers are too few, because one of them may have lost its disk too and replayed the same wrong branch.
+func (c *Core) containsEveryPeerHead(membership *Membership) bool {
+	return !slices.ContainsFunc(membership.Group, func(member protocol.Endpoint) bool {
+		head := c.peerHeads.heads[member.PublicKey]
+		return member.PublicKey != c.self && (head == nil || !c.peerHeads.isContained(head))
+	})
+}
+
+// findConfirmedPrefixSize returns the size of the longest prefix of the log that this node knows 2f+1 members to contain.
+func (c *Core) findConfirmedPrefixSize() (size uint64) {
+	if quorum := c.confirmations.getQuorum(); quorum != nil && c.containsHead(quorum[len(quorum)-1].Head) {
+		size = quorum[len(quorum)-1].Head.Size
+	}
+	if saved := c.final.Progress.Saved; saved.Size > size && c.containsHead(saved) {
+		size = saved.Size
+	}
+	return size
+}
+
+func (c *Core) claimRecord(record api.RecordLocation, confirmedSize uint64) protocol.RecordClaim {
+	claim := protocol.RecordClaim{Kind: protocol.ClaimCurrent, RecordHash: record.Hash}
+	if record.LogSize > confirmedSize {
+		var err error
+		if claim.Anchor, err = c.config.Log.HeadAt(record.LogSize); !c.checkLogError(err) {
+			return protocol.RecordClaim{Kind: protocol.ClaimUnavailable}
+		}
+	}
+	return claim
+}
