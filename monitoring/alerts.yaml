@@ -97,3 +97,8 @@ groups:
         for: 30s
         labels: {severity: warning}
         annotations: {summary: "Gateway {{ $labels.instance }} is down or has not attested for 3 epochs.", runbook: Gateway}
+
+      - alert: TallyrodCertificateExpiring
+        expr: tallyrod_certificate_expiry_timestamp_seconds - time() < 2 * 86400
+        labels: {severity: critical}
+        annotations: {summary: "A certificate of {{ $labels.instance }} has expired or expires within 2 days.", runbook: Certificates}

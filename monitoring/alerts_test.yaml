@@ -21,6 +21,7 @@ tests:
       - {series: 'tallyrod_gateway_violation{job="tallyrod-gateway", instance="gateway-0"}', values: 0x40 1x40}
       - {series: 'tallyrod_gateway_unavailable{job="tallyrod-gateway", instance="gateway-0"}', values: 0x40 1x40}
       - {series: 'tallyrod_gateway_unattested_age_seconds{job="tallyrod-gateway", instance="gateway-0"}', values: 20x40 20+15x40}
+      - {series: 'tallyrod_certificate_expiry_timestamp_seconds{job="tallyrod-server", instance="server-0"}', values: 173400x80}
     promql_expr_test:
       - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -39,6 +40,7 @@ tests:
           - {labels: '{alertname="TallyrodValidatorDown"}', value: 1}
           - {labels: '{alertname="TallyrodServerNotServing"}', value: 1}
           - {labels: '{alertname="TallyrodNoServerServing"}', value: 1}
+          - {labels: '{alertname="TallyrodCertificateExpiring"}', value: 1}
           - {labels: '{alertname="TallyrodGatewayFailing"}', value: 1}
           - {labels: '{alertname="TallyrodGatewayUnavailable"}', value: 1}
           - {labels: '{alertname="TallyrodGatewayNotAttesting"}', value: 1}

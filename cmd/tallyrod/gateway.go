@@ -93,6 +93,7 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 
 	ctx, logger := command.Context(), slog.New(slog.NewJSONHandler(node.GetLogOutput(), nil)).With("role", "gateway")
 	monitor := gateway.NewMonitor(logger)
+	monitor.WatchCertificates(server.Certificates)
 	c, err := flags.openClient(ctx, monitor)
 	if err != nil {
 		return markUsageError(err)

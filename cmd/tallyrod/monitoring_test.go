@@ -162,7 +162,7 @@ func checkAlertMetrics(d *testDirectory, cluster *deployment.Deployment, gateway
 			d.Errorf("the public port of %s answers %s with error %v; expected 404", n.Name, node.MetricsPath, err)
 		}
 		endpoint := protocol.Endpoint{URL: "http://" + n.GetAdminAddress()}
-		for _, path := range []string{node.HealthPath, node.ReadinessPath, node.MetricsPath} {
+		for _, path := range []string{node.HealthPath, node.ReadinessPath, "/debug/pprof/goroutine?debug=1", node.MetricsPath} {
 			testutil.WaitUntil(d.T, commandTimeout, endpoint.URL+path+" answers", func() bool {
 				body, err := transport.Get(d.Context(), endpoint, path)
 				metrics += string(body)
@@ -172,7 +172,9 @@ func checkAlertMetrics(d *testDirectory, cluster *deployment.Deployment, gateway
 	}
 	rules, err := os.ReadFile("../../monitoring/alerts.yaml")
 	testutil.RequireNoError(d.T, err)
-	selectors := regexp.MustCompile(`tallyrod_\w+(\{.*?\})?`).FindAllString(string(rules), -1)
+	panels, err := os.ReadFile("../../monitoring/grafana.json")
+	testutil.RequireNoError(d.T, err)
+	selectors := regexp.MustCompile(`tallyrod_\w+(\{.*?\})?`).FindAllString(string(rules)+string(panels), -1)
 	logPaths, _ := filepath.Glob(d.getPath("logs/*"))
 	if len(selectors) == 0 || len(logPaths) != len(cluster.Nodes) {
 		d.Fatalf("found %d selectors and %d logs of %d nodes", len(selectors), len(logPaths), len(cluster.Nodes))

@@ -3,11 +3,13 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -18,6 +20,11 @@ import (
 func init() { registerCommand(groupAudit, newVerdictsCommand) }
 
 const defaultListedVerdicts = 100
+
+const (
+	webhookSecretVariable  = "TALLYROD_WEBHOOK_SECRET" //nolint:gosec // It is the variable's name.
+	minWebhookSecretLength = 32
+)
 
 type verdictsFlags struct {
 	*clientFlags
@@ -39,7 +46,8 @@ while too few answer or no block becomes final.
 
 With --follow --webhook URL, each one is also sent as a JSON POST until the
 receiver answers 2xx. A cursor in the state directory makes a restart continue
-where delivery stopped. A repeated delivery has the same Idempotency-Key header.`,
+where delivery stopped. A repeated delivery has the same Idempotency-Key header.
+With TALLYROD_WEBHOOK_SECRET in the environment, deliveries are signed.`,
 		Example: "  tallyrod verdicts --config client.yaml\n  tallyrod verdicts --follow --webhook https://alerts.example.com/tallyrod",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -111,6 +119,11 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 		webhook, err := verdicts.OpenWebhook(genesis, f.webhookURL, stateDirectory)
 		if err != nil {
 			return markUsageError(err)
+		}
+		if secret, isSet := os.LookupEnv(webhookSecretVariable); isSet {
+			if webhook.Signer, err = standardwebhooks.NewWebhook(secret); err != nil || len(strings.TrimPrefix(secret, "whsec_")) < minWebhookSecretLength {
+				return newUsageError("%s is not the base64 encoding of at least 24 bytes; 'openssl rand -base64 32' prints one", webhookSecretVariable)
+			}
 		}
 		webhook.OnRetry = func(entry *verdicts.Entry, err error, delay time.Duration) {
 			printProgress(command, "delivery of %s failed: %v; retrying in %s", entry.ID, err, delay.Round(time.Millisecond))

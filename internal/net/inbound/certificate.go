@@ -9,7 +9,10 @@ import (
 	"golang.org/x/time/rate"
 )
 
-const certificateReloadInterval = 5 * time.Second
+const (
+	certificateReloadInterval = 5 * time.Second
+	expiryLogInterval         = time.Hour
+)
 
 // CertificateSource returns the certificate for a handshake.
 type CertificateSource func() *tls.Certificate
@@ -25,11 +28,16 @@ func LoadCertificate(certificatePath, keyPath string, logger *slog.Logger) (Cert
 		}
 		return err
 	}
-	reloads := rate.Sometimes{Interval: certificateReloadInterval}
+	reloads, expiryLogs := rate.Sometimes{Interval: certificateReloadInterval}, rate.Sometimes{Interval: expiryLogInterval}
 	return func() *tls.Certificate {
 		reloads.Do(func() {
 			if err := loadFiles(); err != nil {
 				logger.Warn("cannot reload the certificate; serving the previous one", "certificate_file", certificatePath, "error", err)
+			}
+			if expiry := current.Load().Leaf.NotAfter; time.Now().After(expiry) {
+				expiryLogs.Do(func() {
+					logger.Error("the certificate has expired, so browsers cannot connect", "certificate_file", certificatePath, "not_after", expiry)
+				})
 			}
 		})
 		return current.Load()

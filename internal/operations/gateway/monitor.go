@@ -15,6 +15,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
@@ -61,6 +62,11 @@ func NewMonitor(logger *slog.Logger) *Monitor {
 		return 0
 	})
 	return m
+}
+
+// WatchCertificates adds their expiry to the metrics. Call it once.
+func (m *Monitor) WatchCertificates(certificates []inbound.CertificateSource) {
+	node.RegisterCertificates(m.registry, certificates)
 }
 
 // RecordAttestation counts an attestation.

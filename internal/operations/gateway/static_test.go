@@ -51,7 +51,7 @@ func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
 	} {
 		setItem(test.generation, test.version, test.isConfirmed)
 		revalidated := sendRequest(handler, "GET", "/key", "If-Modified-Since: "+date)
-		request, resumed := httptest.NewRequest("GET", "/key", nil), httptest.NewRecorder()
+		request, resumed := httptest.NewRequest(http.MethodGet, "/key", nil), httptest.NewRecorder()
 		request.Header = http.Header{"Range": {"bytes=2-"}, "If-Range": {date}}
 		handler.ServeHTTP(resumed, request)
 		statuses, expected := [3]int{revalidated.Code, resumed.Code, sendRequest(handler, "GET", "/key", "If-Unmodified-Since: "+date).Code}, [3]int{200, 200, 412}

@@ -13,8 +13,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
+
+	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -56,6 +59,8 @@ type payload struct {
 type Webhook struct {
 	// OnRetry, if set, is called after each failed attempt.
 	OnRetry func(entry *Entry, err error, delay time.Duration)
+	// Signer, if set, adds the headers of the Standard Webhooks specification.
+	Signer *standardwebhooks.Webhook
 
 	url         string
 	ledgerID    protocol.Hash
@@ -169,7 +174,17 @@ func (w *Webhook) post(ctx context.Context, entry *Entry) error {
 		return err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	request.Header.Set("Idempotency-Key", fmt.Sprintf("%s-%d", w.ledgerID, entry.Index))
+	id, now := fmt.Sprintf("%s-%d", w.ledgerID, entry.Index), time.Now()
+	request.Header.Set("Idempotency-Key", id)
+	if w.Signer != nil {
+		signature, err := w.Signer.Sign(id, now, body)
+		if err != nil {
+			return err
+		}
+		request.Header.Set(standardwebhooks.HeaderWebhookID, id)
+		request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+		request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
+	}
 	response, err := w.client.Do(request)
 	if err != nil {
 		return cmp.Or(errors.Unwrap(err), err) // *url.Error quotes the URL

@@ -21,6 +21,8 @@ import (
 const (
 	pemType      = "PRIVATE KEY"
 	maxFileBytes = 16 << 10
+	// secretVolumeMode is that of a Kubernetes Secret, which root owns and a process reads through its group.
+	secretVolumeMode = 0o440
 )
 
 // Create durably writes key to path with mode 0600, creating parent
@@ -38,7 +40,7 @@ func Create(path string, key *protocol.PrivateKey) error {
 }
 
 // Load reads the key at path. It refuses a file that the group or others can
-// access. If path does not exist, the error matches fs.ErrNotExist.
+// access, except with mode 0440. If path does not exist, the error matches fs.ErrNotExist.
 func Load(path string) (*protocol.PrivateKey, error) {
 	content, err := readPrivateFile(path)
 	if err != nil {
@@ -61,7 +63,7 @@ func readPrivateFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o077 != 0 && runtime.GOOS != "windows" {
+	if mode := info.Mode().Perm(); mode&0o077 != 0 && mode != secretVolumeMode && runtime.GOOS != "windows" {
 		return nil, fmt.Errorf("mode %04o grants access to the group or others; run chmod 600 on it", mode)
 	}
 	return io.ReadAll(io.LimitReader(file, maxFileBytes))

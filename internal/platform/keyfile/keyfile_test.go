@@ -46,7 +46,12 @@ func TestLoadRefusesMissingAndReadableFiles(t *testing.T) {
 	if _, err := Load(path + ".missing"); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("missing file: Load returned %v", err)
 	}
-	for _, mode := range []fs.FileMode{0o640, 0o604} {
+	if err := os.Chmod(path, secretVolumeMode); err != nil {
+		t.Fatal(err)
+	} else if _, err := Load(path); err != nil {
+		t.Errorf("mode %o: Load returned %v", secretVolumeMode, err)
+	}
+	for _, mode := range []fs.FileMode{0o640, 0o604, 0o444} {
 		if err := os.Chmod(path, mode); err != nil {
 			t.Fatal(err)
 		}

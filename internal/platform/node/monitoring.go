@@ -2,8 +2,11 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io"
+	"math"
 	"net/http"
+	"net/http/pprof"
 	"runtime"
 	"runtime/debug"
 
@@ -14,6 +17,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // Paths of the monitoring endpoints on the admin port. The public port has the last two, for load balancers.
@@ -29,12 +33,16 @@ func (n *Node) SetReady() { n.notReadyReason.Store(nil) }
 // SetNotReady makes /readyz return status 503 with reason as its body.
 func (n *Node) SetNotReady(reason string) { n.notReadyReason.Store(&reason) }
 
-// GetBuildVersion returns the module version of the running program, or "unknown".
+// GetBuildVersion returns the release number, with the commit if the build has recorded one.
 func GetBuildVersion() string {
-	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Version != "" {
-		return info.Main.Version
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			if setting.Key == "vcs.revision" {
+				return fmt.Sprintf("%s+%.12s", protocol.ReleaseVersion, setting.Value)
+			}
+		}
 	}
-	return "unknown"
+	return protocol.ReleaseVersion
 }
 
 // NewRegistry returns a registry with the runtime, process and build metrics of a process of role.
@@ -49,8 +57,25 @@ func NewRegistry(role string) *prometheus.Registry {
 	return registry
 }
 
+// RegisterCertificates adds the earliest expiry of certificates to registry.
+func RegisterCertificates(registry *prometheus.Registry, certificates []inbound.CertificateSource) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tallyrod_certificate_expiry_timestamp_seconds", Help: "Unix time at which the first certificate for browsers expires; +Inf without one.",
+	}, func() float64 {
+		earliest := math.Inf(1)
+		for _, getCertificate := range certificates {
+			earliest = min(earliest, float64(getCertificate().Leaf.NotAfter.Unix()))
+		}
+		return earliest
+	})
+}
+
 func (n *Node) mountMonitoring(role string) {
 	n.Registry = NewRegistry(role)
+	RegisterCertificates(n.Registry, n.certificates)
+	n.AdminServer.Mount("/debug/pprof/", http.HandlerFunc(pprof.Index))
+	n.AdminServer.Mount("/debug/pprof/profile", http.HandlerFunc(pprof.Profile))
+	n.AdminServer.Mount("/debug/pprof/trace", http.HandlerFunc(pprof.Trace))
 	registerTransportMetrics(n.Registry, "public", n.PublicServer)
 	registerTransportMetrics(n.Registry, "peer", n.PeerServer)
 

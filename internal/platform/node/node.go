@@ -51,6 +51,7 @@ type Node struct {
 
 	lock             *flock.Flock
 	diskProbe        diskProbe
+	certificates     []inbound.CertificateSource
 	isGenesisChecked atomic.Bool
 	notReadyReason   atomic.Pointer[string] // nil when ready
 	filter           TrafficFilter          // nil outside a devnet
@@ -138,8 +139,9 @@ func (n *Node) bindServers(role string) (err error) {
 		if err != nil {
 			return fmt.Errorf("certificate_file %s: %w", files.CertificateFile, err)
 		}
-		publicOptions.Certificates = append(publicOptions.Certificates, certificate)
+		n.certificates = append(n.certificates, certificate)
 	}
+	publicOptions.Certificates = n.certificates
 	if n.PublicServer, err = inbound.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
 		return fmt.Errorf("public port: %w", err)
 	}

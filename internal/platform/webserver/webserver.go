@@ -39,6 +39,9 @@ type Options struct {
 
 // Server is a bound port.
 type Server struct {
+	// Certificates is empty without TLS.
+	Certificates []inbound.CertificateSource
+
 	listener        net.Listener
 	tlsConfig       *tls.Config
 	connectionLimit int
@@ -57,6 +60,7 @@ func Listen(options Options) (*Server, error) {
 		if err != nil {
 			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
 		}
+		server.Certificates = []inbound.CertificateSource{getCertificate}
 		server.tlsConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
 	} else if !framing.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)

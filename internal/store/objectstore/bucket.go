@@ -34,8 +34,7 @@ const (
 
 var errMissing = errors.New("no such object")
 
-// Config names a bucket. The credentials are AWS_ACCESS_KEY_ID,
-// AWS_SECRET_ACCESS_KEY and, if set, AWS_SESSION_TOKEN.
+// Config names a bucket. The credentials are those of the environment, or else of the shared credentials file.
 type Config struct {
 	// Endpoint is the service's URL, without the bucket.
 	Endpoint string `yaml:"endpoint"`
@@ -46,6 +45,9 @@ type Config struct {
 	Prefix string `yaml:"prefix,omitempty"`
 	// PathStyle puts the bucket in the URL's path if true, and in the host name if false. nil lets the library choose by endpoint.
 	PathStyle *bool `yaml:"path_style,omitempty"`
+	// UseRole takes refreshed credentials from the web identity, container or instance role instead. It is off
+	// by default because that contacts further hosts; turn it on where the platform assigns a role.
+	UseRole bool `yaml:"use_role,omitempty"`
 }
 
 // Bucket holds the objects of one log. It is safe for concurrent use.
@@ -80,12 +82,13 @@ func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registere
 	if endpointRegion != "" && region != endpointRegion {
 		return nil, fmt.Errorf("region is %q, but endpoint %q is in region %q", region, config.Endpoint, endpointRegion)
 	}
-	// The other credential providers of the library contact further hosts.
 	options := &minio.Options{
-		Creds: credentials.NewEnvAWS(), Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts,
+		Creds: credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}), Secure: endpoint.Scheme == "https", Region: region, MaxRetries: maxAttempts,
 	}
-	if value, err := options.Creds.GetWithContext(nil); err != nil || value.SignerType.IsAnonymous() {
-		return nil, errors.New("the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are required")
+	if config.UseRole {
+		options.Creds = credentials.NewIAM("")
+	} else if value, err := options.Creds.GetWithContext(nil); err != nil || value.SignerType.IsAnonymous() {
+		return nil, errors.New("no credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, AWS_SHARED_CREDENTIALS_FILE, or use_role")
 	}
 	if config.PathStyle != nil {
 		if options.BucketLookup = minio.BucketLookupDNS; *config.PathStyle {

@@ -294,7 +294,7 @@ func checkSnapshotOmitsSharedValues(f *fixture) {
 }
 
 func TestNewBucketRefusesInvalidConfig(t *testing.T) {
-	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY"} {
+	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "HOME", "AWS_SHARED_CREDENTIALS_FILE"} {
 		t.Setenv(name, "")
 	}
 	for config, expected := range map[objectstore.Config]string{

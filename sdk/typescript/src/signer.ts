@@ -10,8 +10,11 @@ export interface Signer {
   sign(message: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
 }
 
+/** `CryptoKey`, by a name that also exists in a Node.js project without the DOM library. */
+type WebCryptoKey = Parameters<typeof crypto.subtle.sign>[1];
+
 /** Returns the signer of a WebCrypto Ed25519 key pair, whose private key may be non-extractable. */
-export async function createSigner({ publicKey, privateKey }: CryptoKeyPair): Promise<Signer> {
+export async function createSigner({ publicKey, privateKey }: Record<"publicKey" | "privateKey", WebCryptoKey>): Promise<Signer> {
   return {
     publicKey: bytesToHex(new Uint8Array(await crypto.subtle.exportKey("raw", publicKey))),
     sign: async (message) => new Uint8Array(await crypto.subtle.sign("Ed25519", privateKey, message)),
