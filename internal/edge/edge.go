@@ -118,7 +118,7 @@ func (e *edge) open(ctx context.Context) (err error) {
 	public.EnableDirectWrites()
 	e.metrics, e.advertiser = newMetrics(e.node.Registry), edgelist.NewAdvertiser(public)
 	e.relay = relay.New(public, relay.Options{
-		Genesis: e.node.Genesis, Configuration: &configurations[0], Dial: e.node.Dial, Prove: e.proveUnderHead, Registry: e.node.Registry,
+		Genesis: e.node.Genesis, Configuration: &configurations[0], Dial: e.node.Dial, Prove: e.proveUnderHead, QueryServer: e.queryServer, Registry: e.node.Registry,
 	})
 	public.Handle(protocol.RouteRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, false) })
 	public.Handle(protocol.RouteConfirmedRead, receipt.MaxReadRequestBytes, func(call *inbound.Call) { e.admitRead(call, true) })

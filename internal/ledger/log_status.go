@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -12,6 +14,34 @@ import (
 
 // endorsementTimeout is how long a request waits for the endorsements of a new status.
 const endorsementTimeout = 500 * time.Millisecond
+
+// These are calls per second by all callers without a registered key. Clients ask for proofs only if no relay answers them,
+// and only the nodes of a replaced configuration ask for signatures without such a key.
+const anonymousProofRate, anonymousSignatureRate = 10_000, 1_000
+
+// limitAnonymousCalls allows the callers without a registered key callRate calls a second, and as many at once.
+func limitAnonymousCalls(callRate int, handle inbound.Handler) inbound.Handler {
+	limiter := rate.NewLimiter(rate.Limit(callRate), callRate)
+	refusal := protocol.Errorf(protocol.CodeOverloaded, "this validator answers at most %d such calls a second from unregistered callers", callRate)
+	return func(call *inbound.Call) {
+		if call.IsFromRegisteredNode() || limiter.Allow() {
+			handle(call)
+		} else {
+			call.Fail(refusal)
+		}
+	}
+}
+
+func (v *validator) handleSignStatus(call *inbound.Call) {
+	var request protocol.StatusRequest
+	if err := protocol.DecodeRequest(call.Request, &request); err != nil {
+		call.Fail(err)
+	} else if signed, err := v.statusSigner.Load().SignStatus(v.node.Genesis.GetSlot(time.Now()), request); err != nil {
+		call.Fail(err)
+	} else {
+		call.Respond(wire.Encode(signed))
+	}
+}
 
 // logStatusCache answers protocol.RouteLogStatus without the core, so that no number of clients delays consensus.
 type logStatusCache struct {

@@ -28,7 +28,8 @@ func handleQuery[Request any, P wire.Pointer[Request], Response wire.Message](v 
 func (v *validator) registerRoutes() {
 	server := v.node.PublicServer
 	server.Handle(protocol.RouteSubmit, protocol.MaxTransactionBytes, v.handleSubmit)
-	server.Handle(protocol.RouteLogStatus, maxQueryBytes, v.logStatus.handleCall)
+	server.Handle(protocol.RouteLogStatus, maxQueryBytes, limitAnonymousCalls(anonymousProofRate, v.logStatus.handleCall))
+	server.Handle(api.RouteSignStatus, maxQueryBytes, limitAnonymousCalls(anonymousSignatureRate, v.handleSignStatus))
 	server.Handle(api.RouteHeads, maxQueryBytes, inbound.BlockingWire(v.pollHeads))
 	server.Handle(api.RouteState, maxQueryBytes, handleQuery(v, func(core *consensus.Core, hash *protocol.Hash) (protocol.Layout, error) {
 		state, err := core.GetState(*hash)

@@ -54,12 +54,13 @@ type headsVersion struct {
 }
 
 type validator struct {
-	node      *node.Node
-	index     int
-	store     store
-	network   *network
-	metrics   *metrics
-	logStatus *logStatusCache
+	node         *node.Node
+	index        int
+	store        store
+	network      *network
+	metrics      *metrics
+	logStatus    *logStatusCache
+	statusSigner atomic.Pointer[consensus.StatusSigner]
 	// syncs holds the messages of each step that waits for a sync.
 	syncs chan []consensus.Envelope
 	// ctx ends when the validator stops. stop ends it with the cause.
@@ -91,6 +92,7 @@ func RunWrapped(ctx context.Context, config Config, newApplication NewApplicatio
 	defer func() { err = errors.Join(err, shell.Close()) }()
 	v := &validator{node: shell, logStatus: newLogStatusCache(), syncs: make(chan []consensus.Envelope, maxQueuedSyncs)}
 	v.submitQueues, v.queryQueues = newCallQueues(), newCallQueues()
+	v.statusSigner.Store(new(consensus.StatusSigner))
 	v.headsVersion.Store(&headsVersion{ended: make(chan struct{})})
 	v.ctx, v.stop = context.WithCancelCause(ctx)
 	defer v.stop(nil)
@@ -171,6 +173,9 @@ func (v *validator) runStep(use func()) bool {
 	}
 	if proof := v.core.GetLogStatusProof(); v.logStatus.setProof(proof) && proof != nil {
 		v.node.ReserveCapacity(proof.Status.Configurations...)
+	}
+	if signer := v.core.GetStatusSigner(); signer != *v.statusSigner.Load() {
+		v.statusSigner.Store(new(signer))
 	}
 	if v.core.CheckReady() == nil {
 		final, _ := v.core.GetFinal()

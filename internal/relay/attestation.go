@@ -2,7 +2,6 @@ package relay
 
 import (
 	"context"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -76,10 +75,11 @@ func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, 
 		next.response.Acknowledgments = make([]protocol.RelayedAcknowledgment, 0, group.Quorum())
 		next.matchedEpochs = make([]uint64, 0, group.Quorum())
 	}
-	request, members := wire.Encode(&batch), r.dialGroup(group)
+	request := wire.Encode(&batch)
+	aggregators, members := r.dialNodes(group)
 	// The acknowledgments that each call has collected decide its outcome, whatever ends the batch.
 	_, _ = routing.Call[*memberAnswer]{
-		Nodes: routing.OrderNodes(slices.Collect(maps.Keys(members)), rand.Uint32()), NeededCount: group.Quorum(), HedgeDelay: hedgeDelay,
+		Nodes: routing.OrderNodes(aggregators, rand.Uint32()), NeededCount: group.Quorum(), HedgeDelay: hedgeDelay,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (*memberAnswer, error) {
 			var response protocol.AcknowledgmentBatch
 			if aggregator.CallWire(ctx, protocol.RouteAttestBatch, request, &response) == nil {
@@ -130,22 +130,4 @@ func (r *Relay) addAnswer(group protocol.AggregatorGroup, calls []*attestationCa
 		}
 	}
 	return hasMatch
-}
-
-// dialGroup maps the members of group that have a valid endpoint to their indexes.
-func (r *Relay) dialGroup(group protocol.AggregatorGroup) map[*routing.Node]int {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	members := make(map[*routing.Node]int, len(group))
-	for index, endpoint := range group {
-		client, err := r.options.Dial(endpoint)
-		if err != nil {
-			continue
-		}
-		if known := r.aggregators[endpoint]; known == nil || known.Client != client {
-			r.aggregators[endpoint] = routing.NewNode(client)
-		}
-		members[r.aggregators[endpoint]] = index
-	}
-	return members
 }

@@ -1,6 +1,6 @@
-// Package relay forwards clients' attestations, and boundary, value and progress queries, to the aggregators, in
+// Package relay forwards clients' attestations and queries to the aggregators and the validators, in
 // batches, so that a client needs no connection but the one to its provider. Every answer is signed or proven,
-// so a relay is not trusted. It verifies the answers only to keep a faulty aggregator from spoiling them.
+// so a relay is not trusted. It verifies the answers only to keep a faulty node from spoiling them.
 package relay
 
 import (
@@ -35,12 +35,14 @@ type Options struct {
 	Genesis *protocol.Genesis
 	// Configuration is the log's until SetConfiguration.
 	Configuration *protocol.LogConfiguration
-	// Dial returns the shared client of an aggregator.
+	// Dial returns the shared client of an aggregator or a validator.
 	Dial func(protocol.Endpoint) (*transport.Client, error)
 	// Prove returns the proof of positions under head, or an error if head is not on the provider's log.
-	// Without it, the relay forwards only attestations, boundary queries and value queries.
-	Prove    func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
-	Registry prometheus.Registerer
+	// Without it, the relay answers no progress queries.
+	Prove func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
+	// QueryServer, if set, gets the batches of status requests, so that the validators' load does not grow with the edges.
+	QueryServer func(ctx context.Context, route string, request, response wire.Message) error
+	Registry    prometheus.Registerer
 }
 
 // Relay serves the relay routes of one log.
@@ -51,29 +53,32 @@ type Relay struct {
 	configuration atomic.Pointer[protocol.LogConfiguration]
 	calls         *prometheus.CounterVec
 
-	attestations *batcher[*attestationCall]
-	boundaries   *batcher[*inbound.Call]
-	progress     progressFeed
-	status       statusFeed
+	attestations   *batcher[*attestationCall]
+	boundaries     *batcher[*inbound.Call]
+	statusRequests *batcher[statusCall]
+	progress       progressFeed
+	status         statusFeed
 
 	mutex sync.Mutex
-	// aggregators retains the health of each aggregator between batches.
-	aggregators map[protocol.Endpoint]*routing.Node
+	// nodes retains the health of each aggregator and validator between batches.
+	nodes map[protocol.Endpoint]*routing.Node
 }
 
 // New returns a relay that answers on server while Run runs.
 func New(server *inbound.Server, options Options) *Relay {
 	r := &Relay{
 		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
-		attestations: newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
-		boundaries:   newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
-		aggregators:  map[protocol.Endpoint]*routing.Node{},
+		attestations:   newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
+		boundaries:     newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
+		statusRequests: newBatcher[statusCall](maxPendingStatuses/4, maxPendingStatuses),
+		nodes:          map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
-			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and value queries."}, []string{"route", "result"}),
+			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and status requests."}, []string{"route", "result"}),
 	}
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
+	server.Handle(protocol.RouteRelayStatus, maxRequestBytes, r.admitStatusRequest)
 	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	if options.Prove != nil {
 		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
@@ -91,12 +96,31 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
+	tasks.Go(func() { r.statusRequests.run(ctx, statusInterval, r.relayStatusRequests) })
 	tasks.Go(func() { r.followStatus(ctx) })
 	if r.options.Prove != nil {
 		r.followProgress(ctx)
 	}
 	tasks.Wait()
 	return nil
+}
+
+// dialNodes returns the nodes of the valid endpoints, and the index of each among endpoints.
+func (r *Relay) dialNodes(endpoints []protocol.Endpoint) (nodes []*routing.Node, indexes map[*routing.Node]int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	indexes = make(map[*routing.Node]int, len(endpoints))
+	for index, endpoint := range endpoints {
+		client, err := r.options.Dial(endpoint)
+		if err != nil {
+			continue
+		}
+		if known := r.nodes[endpoint]; known == nil || known.Client != client {
+			r.nodes[endpoint] = routing.NewNode(client)
+		}
+		nodes, indexes[r.nodes[endpoint]] = append(nodes, r.nodes[endpoint]), index
+	}
+	return nodes, indexes
 }
 
 func (r *Relay) callNode(ctx context.Context, endpoint protocol.Endpoint, route string, request []byte, response wire.Message) error {
