@@ -83,7 +83,7 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 		}
 		url := s.replica.Endpoint().URL
 		if slices.Contains(routed.ExcludedURLs, url) {
-			s.client.network.checkStatusAfterFailure(ctx) // A successor may answer at the same addresses.
+			s.client.network.status.checkAfterFailure(ctx) // A successor may answer at the same addresses.
 			return responseByteCount, nil
 		}
 		s.client.affinity.Reject(s.replica)
@@ -100,7 +100,7 @@ func requestsValue(query protocol.KeyQuery) bool { return query.KnownVersion != 
 func (s *sessionCall) resolveCosigners(ctx context.Context, view protocol.Frontier, confirmation *protocol.Confirmation) bool {
 	network, statusCtx := s.client.network, ctx
 	// A provider must not delay the report of a view with a confirmation that is invalid or names an unknown configuration.
-	if known := s.log.status.Load(); network.isStatusExpired() {
+	if known := s.log.status.Load(); network.status.isExpired() {
 		if confirmation.ConfigurationSequence > known.GetSequence() {
 			var cancel context.CancelFunc
 			statusCtx, cancel = context.WithTimeout(ctx, unknownCosignersTimeout)
@@ -109,7 +109,7 @@ func (s *sessionCall) resolveCosigners(ctx context.Context, view protocol.Fronti
 			return false
 		}
 	}
-	if network.awaitRecentStatus(statusCtx) != nil {
+	if network.status.awaitRecent(statusCtx) != nil {
 		return false
 	}
 	s.Log = s.log.resolveConfiguration(ctx, &s.client.affinity, s.log.status.Load(), confirmation.ConfigurationSequence)
@@ -140,7 +140,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 	}
 	if errors.Is(err, ErrRejected) {
 		c.affinity.Reject(s.replica)
-		if c.network.checkStatusAfterFailure(ctx); c.network.current.Load().status.Load().GetSequence() > s.startSequence {
+		if c.network.status.checkAfterFailure(ctx); c.network.current.Load().status.Load().GetSequence() > s.startSequence {
 			return errReconfigured
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // confirmationBehavior selects what a mockCluster's nodes do. By default the servers confirm the aggregators' log, and nothing else is answered.
 type confirmationBehavior struct {
-	withholdsConfirmations, answersViews, relays, isUnverified bool
+	withholdsConfirmations, answersViews, relays, relaysStatus, isUnverified bool
 	// editConfirmation, if set, changes the confirmation of each response.
 	editConfirmation func(*protocol.Confirmation)
 }
@@ -81,6 +81,14 @@ func (m *mockCluster) attachConfirmation(node *mockNode, receipt []byte) []byte 
 	return wire.Append(receipt, protocol.Layout(func(c *wire.Codec) { wire.Optional(c, &confirmation) }))
 }
 
+func (m *mockCluster) getLogStatus() protocol.LogStatus {
+	audit := m.state.LatestLog()
+	return protocol.LogStatus{
+		Configurations: audit.Configurations, DecidedEpochs: audit.Progress.DecidedEpochs,
+		Unverified: m.isUnverified, Retired: audit.Retired, Convicted: audit.Progress.Convicted,
+	}
+}
+
 func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHandler {
 	return map[string]mockHandler{
 		protocol.RouteConfirmation: handleMessage(func(view *protocol.TreeHead) (wire.Message, error) {
@@ -100,12 +108,14 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			return &answer, nil
 		}),
 		protocol.RouteLogStatus: func([]byte) ([]byte, error) {
-			audit := m.state.LatestLog()
-			return wire.Encode(protocoltest.ProveLogStatus(m.genesis, protocol.LogStatus{
-				Configurations: audit.Configurations, DecidedEpochs: audit.Progress.DecidedEpochs,
-				Unverified: m.isUnverified, Retired: audit.Retired, Convicted: audit.Progress.Convicted,
-			})), nil
+			return wire.Encode(protocoltest.ProveLogStatus(m.genesis, m.getLogStatus())), nil
 		},
+		protocol.RouteRelayStatus: handleMessage(func(request *protocol.StatusRequest) (wire.Message, error) {
+			if !m.relaysStatus {
+				return nil, errMockRefusal
+			}
+			return protocoltest.SignFreshStatus(m.genesis, m.getLogStatus(), *request), nil
+		}),
 		protocol.RouteRelayAttest: handleMessage(func(attestation *protocol.Attestation) (wire.Message, error) {
 			if !m.relays {
 				return nil, errMockRefusal

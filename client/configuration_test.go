@@ -181,6 +181,7 @@ func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
 				c = f.newClient(options)
 				f.get(c, "key")
 
+				proofCount := f.countCalls(protocol.RouteLogStatus, f.validators...)
 				configuration, _, _ := f.startReplacements()
 				configuration.Servers, configuration.FirstEpoch = f.genesis.Log.Servers, 2
 				copy(configuration.AggregatorGroups[0][replacedCount:], f.genesis.Log.AggregatorGroups[0][replacedCount:])
@@ -195,7 +196,8 @@ func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
 				}
 				expectEqual(t, "covering epoch", f.attest(c).Epoch, 2)
 				directCount := f.countCalls(protocol.RouteView, f.aggregators...) + f.countCalls(protocol.RouteAttest, f.aggregators...)
-				expectEqual(t, "aggregators were called", directCount > 0, replacedCount > 1)
+				expectEqual(t, "direct calls to aggregators", directCount, 0)
+				expectEqual(t, "validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) > proofCount, replacedCount > 1)
 			})
 		}
 	}

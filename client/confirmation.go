@@ -82,7 +82,7 @@ func (c *Client) fetchConfirmation(log *auditedLog, query *session.ConfirmationQ
 	if log.callRelay(c.network.ctx, protocol.ViewQueryDeadline, &c.affinity, protocol.RouteConfirmation, wire.Encode(&query.View), response) != nil {
 		return
 	}
-	if c.network.awaitRecentStatus(c.network.ctx) != nil {
+	if c.network.status.awaitRecent(c.network.ctx) != nil {
 		return
 	}
 	query.Log = log.resolveConfiguration(c.network.ctx, &c.affinity, log.status.Load(), response.Confirmation.ConfigurationSequence)
@@ -97,7 +97,7 @@ func (c *Client) queryView(query *session.ViewQuery) {
 	start := time.Now()
 	answers := c.shareViewAnswers(query)
 	isOverloaded := time.Since(start) >= viewQueryTimeout && c.network.countReachable(query.Cosigners.Group) > query.GetFaultCount()
-	if len(answers) > 0 && c.network.awaitRecentStatus(c.network.ctx) != nil {
+	if len(answers) > 0 && c.network.status.awaitRecent(c.network.ctx) != nil {
 		answers = nil
 	}
 	finished := *query // An attempt may outlast the query.

@@ -142,7 +142,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
 	relayCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, d.log.network.extendRelayTimeout(timeout), 1.0/2))
 	defer cancel()
-	d.log.network.prefetchStatus()
+	d.log.network.status.prefetch(&d.client.affinity)
 	var relayed protocol.RelayedAcknowledgments
 	if d.log.callRelay(relayCtx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
 		for _, next := range relayed.Acknowledgments {
@@ -157,7 +157,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	for !d.IsCovered {
 		acknowledgments, err := d.collectFromGroup(ctx)
 		if len(acknowledgments) > 0 {
-			if err := d.log.network.awaitRecentStatus(ctx); err != nil {
+			if err := d.log.network.status.awaitRecent(ctx); err != nil {
 				return fmt.Errorf("the validators have not shown which aggregators are in force: %w", err)
 			}
 		}
@@ -170,7 +170,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {
 			if !d.IsMatched {
-				d.log.network.startStatusSample()
+				d.log.network.status.startAfterFailure()
 			}
 			return fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), d.GetGroup().Quorum(), err)
 		}
@@ -179,7 +179,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 }
 
 func (d *delivery) receiveRelayed(ctx context.Context, relayed *protocol.RelayedAcknowledgments) {
-	if d.log.network.awaitRecentStatus(ctx) == nil {
+	if d.log.network.status.awaitRecent(ctx) == nil {
 		d.updateLog()
 		d.ReceiveRelayed(relayed)
 	}
@@ -194,7 +194,7 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	timeout := limitTimeout(ctx, quorumTimeout, 2.0/3) // the rest is for the ledger
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	defer time.AfterFunc(timeout/2, func() { network.startStickyStatusSample() }).Stop()
+	defer time.AfterFunc(timeout/2, func() { network.status.startAfterFailure() }).Stop()
 	verifier := *d.Delivery    // an attempt may outlast this collection
 	var uploadResults sync.Map // for each aggregator's key, a channel that reports whether it has taken the receipts
 	acknowledgments, err := routing.Call[Acknowledgment]{
@@ -228,7 +228,7 @@ func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.
 	}
 	acknowledgment, err := verifier.VerifyAcknowledgment(aggregator.Endpoint(), &response)
 	if errors.Is(err, session.ErrUnknownConfiguration) {
-		_, _ = d.log.network.startStatusCheck().wait(ctx) // without the configuration, err stands
+		_ = d.log.network.status.start().wait(ctx) // without the configuration, err stands
 	}
 	return acknowledgment, err
 }

@@ -5,8 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 )
+
+// getAge is time.Since that also counts the time for which the device slept, and any step of its clock.
+func getAge(start time.Time) time.Duration { return status.GetAge(time.Now(), start) }
 
 // sharedFetch makes one request on behalf of all the clients of a Network. The zero value is ready.
 type sharedFetch[T any] struct {
@@ -39,13 +43,6 @@ func (s *sharedFetch[T]) start(maxAge time.Duration, fetch func() (T, error)) *f
 		close(result.done)
 	}()
 	return result
-}
-
-// discardResult makes the next start fetch again.
-func (s *sharedFetch[T]) discardResult() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.latest = nil
 }
 
 func (r *fetchResult[T]) wait(ctx context.Context) (zero T, err error) {

@@ -46,16 +46,10 @@ type Network struct {
 	aggregatorDatagrams, validatorDatagrams *transport.DatagramOptions
 	datagramNetwork                         transport.DatagramNetwork
 	// current is the directory's latest known log.
-	current                   atomic.Pointer[auditedLog]
-	refresh                   sharedFetch[*ledgerState]
-	finalStateSample          sharedFetch[*contract.State]
-	statusCheck, statusSample sharedFetch[struct{}]
-	stickyStatusSample        sharedFetch[struct{}]
-	validatorSeed             rotatingSeed
-
-	statusValidity              atomic.Pointer[statusValidity]
-	statusRenewal, failureCheck sharedFetch[struct{}]
-	failureChecks               *rate.Limiter
+	current          atomic.Pointer[auditedLog]
+	refresh          sharedFetch[*ledgerState]
+	finalStateSample sharedFetch[*contract.State]
+	status           *statusChecker
 
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node
@@ -155,8 +149,7 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 		directPosts: rate.NewLimiter(rate.Every(genesis.Ledger.BlockInterval()/directPostsPerBlock), directPostBurst),
 		nodes:       map[nodeKey]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
-	n.statusValidity.Store(new(statusValidity))
-	n.failureChecks = rate.NewLimiter(rate.Every(genesis.Ledger.EpochDuration()/failureCheckDivisor), failureCheckBurst)
+	n.status = newStatusChecker(n)
 	n.aggregatorDatagrams, n.validatorDatagrams = n.newDatagramOptions(datagram.AggregatorRoutes), n.newDatagramOptions(datagram.ValidatorRoutes)
 	if options.RoundTrip > 0 {
 		n.roundTrip.AddSample(options.RoundTrip)

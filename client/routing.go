@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -47,10 +48,10 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 	} else {
 		balancer, request.Affinity = log.newBalancer(nodes, nil, []*routing.Node{server}), new(routing.Affinity)
 	}
-	c.network.prefetchStatus()
+	c.network.status.prefetch(&c.affinity)
 	response, err := balancer.Call(ctx, request)
 	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) {
-		if c.network.checkStatusAfterFailure(ctx); nodes.lifetime.Err() != nil && ctx.Err() == nil {
+		if c.network.status.checkAfterFailure(ctx); nodes.lifetime.Err() != nil && ctx.Err() == nil {
 			err = errReconfigured
 		}
 	}
@@ -76,11 +77,11 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 // pollStatus looks for new servers until callEnded, because those of a retired log refuse a call before the ledger shows its successor.
 func (n *Network) pollStatus(callEnded <-chan struct{}) {
 	for {
-		n.checkStatusAfterFailure(n.ctx)
+		n.status.checkAfterFailure(n.ctx)
 		select {
 		case <-callEnded:
 			return
-		case <-time.After(n.genesis.Ledger.EpochDuration() / failureCheckDivisor):
+		case <-time.After(n.genesis.Ledger.EpochDuration() / status.FailureCheckDivisor):
 		}
 	}
 }

@@ -32,7 +32,7 @@ func (c *Client) applyEffects() {
 		c.callsFinished = nil
 	}
 	if effects.QueryStatus {
-		go c.queryStatus(effects.IsStatusSampled)
+		go c.queryStatus()
 	}
 	for _, query := range effects.ConfirmationQueries {
 		go c.queryConfirmation(c.log, query)
@@ -137,10 +137,11 @@ func (c *Client) admitOperation(ctx context.Context, check func(now time.Duratio
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
 	for {
-		// The frequent sample finds a successor soon. The check keeps one validator from hiding it.
-		sample := c.network.startStatusSample()
-		c.network.checkStatusAfterFailure(ctx)
-		_, _ = sample.wait(ctx) // if the validators do not answer, the refusal stands
+		if errors.Is(err, ErrRetired) {
+			_ = c.network.status.start().wait(ctx) // without a status, the refusal stands
+		} else {
+			c.network.status.checkAfterFailure(ctx)
+		}
 		c.updateSession(runCheck)
 		if !errors.Is(err, ErrRetired) || wait.Sleep(ctx, refreshIntervalBlocks*c.network.genesis.Ledger.BlockInterval()) != nil {
 			return log, err

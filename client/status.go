@@ -6,93 +6,179 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// statusTimeout bounds a status check, besides its round trips.
-const statusTimeout = 2 * time.Second
+// statusChecker drives the status.Tracker of a Network.
+type statusChecker struct {
+	network       *Network
+	validatorSeed uint32
+	createdAt     time.Time
+	// validity is a copy of the tracker's, which every call reads.
+	validity atomic.Pointer[status.Validity]
+	// affinity is that of the latest client that has needed a check. Its connection carries the request.
+	affinity atomic.Pointer[routing.Affinity]
 
-// rotatingSeed keeps an order of the validators for a time, because the first datagram to each costs a key exchange.
-// It expires so that a faulty or lagging validator does not stay the first. The zero value is ready.
-type rotatingSeed struct {
-	mutex sync.Mutex
-	seed  uint32
-	// expiresAt is an uptime.
-	expiresAt time.Duration
+	mutex   sync.Mutex // guards the fields below
+	tracker status.Tracker
+	timer   *time.Timer
+	// finished is closed when the running check ends.
+	finished chan struct{}
 }
 
-func (s *rotatingSeed) getSeed(now, lifetime time.Duration) uint32 {
+func newStatusChecker(n *Network) *statusChecker {
+	s := &statusChecker{network: n, validatorSeed: rand.Uint32(), createdAt: time.Now(), finished: make(chan struct{})}
+	s.tracker.Config = status.Config{
+		Ledger: &n.genesis.Ledger, GenerateHash: protocol.GenerateHash,
+		GetRoundTrip: func() time.Duration { estimate, _ := n.roundTrip.Get(); return estimate },
+		GetMemberCount: func() int {
+			group := n.current.Load().status.Load().GetCosigners().Group
+			return len(group) - group.Quorum() + 1
+		},
+	}
+	s.validity.Store(new(status.Validity))
+	s.affinity.Store(&routing.Affinity{Seed: rand.Uint32()})
+	return s
+}
+
+// statusWait is a caller's handle of a check. The zero value has ended.
+type statusWait struct {
+	check    *status.Check
+	finished <-chan struct{}
+}
+
+// wait returns the error of the check.
+func (w statusWait) wait(ctx context.Context) error {
+	if w.check == nil {
+		return nil
+	}
+	if w.finished != nil {
+		select {
+		case <-w.finished:
+		case <-ctx.Done():
+			return routing.NewUnavailableError(ctx, nil)
+		}
+	}
+	return w.check.Err
+}
+
+// runEvent runs an event of the tracker and starts its effects. It returns the handle of the event's check, which may be nil.
+func (s *statusChecker) runEvent(event func(now time.Time) *status.Check) (result statusWait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if now >= s.expiresAt {
-		s.seed, s.expiresAt = rand.Uint32(), now+lifetime
+	if result.check = event(time.Now()); result.check != nil && !result.check.IsFinished {
+		result.finished = s.finished
 	}
-	return s.seed
-}
-
-func (n *Network) getValidatorSeed() uint32 {
-	return n.validatorSeed.getSeed(routing.ReadUptime(), n.genesis.Ledger.EpochDuration())
-}
-
-func (c *Client) queryStatus(isSampled bool) {
-	start := c.network.startStatusCheck
-	if isSampled {
-		start = c.network.startStickyStatusSample
+	if s.tracker.Validity != *s.validity.Load() {
+		s.validity.Store(new(s.tracker.Validity))
 	}
-	_, err := start().wait(c.network.ctx)
-	c.updateSession(func(now time.Duration) { c.session.FinishStatusQuery(now, err) })
-	_ = c.persist() // the next operation repeats a failed commit and reports it
+	effects := s.tracker.TakeEffects()
+	if s.timer != nil && (effects.Finished != nil || effects.TickAfter > 0) {
+		s.timer.Stop()
+	}
+	if effects.Finished != nil {
+		close(s.finished)
+		s.finished = make(chan struct{})
+	}
+	if effects.TickAfter > 0 {
+		s.timer = time.AfterFunc(effects.TickAfter, func() { s.update(s.tracker.Tick) })
+	}
+	for _, request := range effects.Requests {
+		go func() {
+			err := s.performRequest(request)
+			s.update(func(now time.Time) { s.tracker.FinishRequest(now, request, err) })
+		}()
+	}
+	return result
 }
 
-// startStatusCheck fails unless more than a third of the validators answer, because faulty ones could all show an old status.
-func (n *Network) startStatusCheck() *fetchResult[struct{}] {
-	return n.startStatusFetch(&n.statusCheck, n.genesis.GetValidatorWitnessCount(), n.getValidatorSeed())
+func (s *statusChecker) update(event func(now time.Time)) {
+	s.runEvent(func(now time.Time) *status.Check { event(now); return nil })
 }
 
-func (n *Network) startStatusSample() *fetchResult[struct{}] {
-	return n.startStatusFetch(&n.statusSample, 1, rand.Uint32())
+// prefetch starts the check that awaitRecent would wait for, in parallel with a request on the connection of affinity.
+func (s *statusChecker) prefetch(affinity *routing.Affinity) {
+	if s.validity.Load().IsRenewalDue(time.Now()) {
+		s.affinity.Store(affinity)
+		s.update(s.tracker.Prefetch)
+	}
 }
 
-// startStickyStatusSample asks the same validator for an epoch. It is for callers that expect no new status.
-func (n *Network) startStickyStatusSample() *fetchResult[struct{}] {
-	return n.startStatusFetch(&n.stickyStatusSample, 1, n.getValidatorSeed())
+// isExpired reports whether awaitRecent would wait.
+func (s *statusChecker) isExpired() bool { return s.validity.Load().IsExpired(time.Now()) }
+
+// awaitRecent returns nil once the status has been checked within the last epoch. The caller has just received a response.
+func (s *statusChecker) awaitRecent(ctx context.Context) error {
+	if !s.validity.Load().IsRenewalDue(time.Now()) || s.runEvent(s.tracker.Renew).wait(ctx) == nil {
+		return nil
+	}
+	if ctx.Err() != nil {
+		return routing.NewUnavailableError(ctx, nil)
+	}
+	return s.network.ctx.Err()
 }
 
-// startStatusFetch asks validatorCount validators for the final status of the directory's latest log, and adopts the latest that one proves.
-func (n *Network) startStatusFetch(fetch *sharedFetch[struct{}], validatorCount int, seed uint32) *fetchResult[struct{}] {
-	return fetch.start(refreshIntervalBlocks*n.genesis.Ledger.BlockInterval(), func() (struct{}, error) {
-		startedAt := time.Now()
-		statuses, err := n.fetchStatuses(validatorCount, seed)
-		if len(statuses) > 0 {
-			latest, isChecked := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare), len(statuses) >= n.genesis.GetValidatorWitnessCount()
-			if _, err := n.adoptStatus(session.NewLogFacts(latest, isChecked), latest.Configurations); err != nil {
-				return struct{}{}, err
-			}
-			if isChecked {
-				n.statusValidity.Store(&statusValidity{startedAt, n.genesis.Ledger.EpochDuration() / renewalDivisor})
-			}
-		}
+// start returns a check that fails unless more than a third of the validators prove a status, which it adopts.
+func (s *statusChecker) start() statusWait { return s.runEvent(s.tracker.Start) }
+
+// startAfterFailure finds out whether nodes that have failed a call were replaced, unless it has done so too often.
+func (s *statusChecker) startAfterFailure() statusWait {
+	return s.runEvent(s.tracker.StartAfterFailure)
+}
+
+// checkAfterFailure waits for startAfterFailure. Without a status, the failed call's own error stands.
+func (s *statusChecker) checkAfterFailure(ctx context.Context) { _ = s.startAfterFailure().wait(ctx) }
+
+// discardResult makes the next start check again.
+func (s *statusChecker) discardResult() { s.update(func(time.Time) { s.tracker.DiscardResult() }) }
+
+func (s *statusChecker) performRequest(request status.Request) error {
+	n, affinity := s.network, s.affinity.Load()
+	ctx, cancel := context.WithTimeout(n.ctx, request.Timeout)
+	defer cancel()
+	if request.Source == status.SourceValidators {
+		return s.queryValidators(ctx)
+	}
+	log := n.current.Load()
+	relay := log.nodeSet.Load().provider.Load().GetCurrentServer(affinity)
+	if request.Source == status.SourceAggregator {
+		members, err := n.getNodes(log.status.Load().GetCosigners().Group)
 		if err != nil {
-			err = fmt.Errorf("%d validators proved the log's status; expected %d: %w", len(statuses), validatorCount, err)
+			return err
 		}
-		return struct{}{}, err
-	})
+		// The client gives its views to the same member first, so both share a connection.
+		relay = routing.OrderNodes(members, affinity.Seed)[request.Member%len(members)]
+	}
+	var response protocol.StatusResponse
+	if err := (relayNode{relay}).callWire(ctx, protocol.RouteRelayStatus, wire.Encode(&request.Body), &response); err != nil {
+		return err
+	}
+	proven, err := request.VerifyResponse(n.genesis, n.ledgerID, &response, n.options.SignatureCache)
+	if err == nil {
+		_, err = n.adoptStatus(session.NewLogFacts(proven, true), proven.Configurations)
+	}
+	return err
 }
 
-func (n *Network) fetchStatuses(validatorCount int, seed uint32) ([]*protocol.LogStatus, error) {
+// queryValidators adopts the latest status that any validator proves, but fails unless more than a third answer, because faulty ones could all show an old one.
+func (s *statusChecker) queryValidators(ctx context.Context) error {
+	n := s.network
 	validators, err := n.getNodes(n.genesis.Validators)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	ctx, cancel := context.WithTimeout(n.ctx, n.roundTrip.ExtendTimeout(statusTimeout))
-	defer cancel()
-	return routing.Call[*protocol.LogStatus]{
-		Nodes: routing.OrderNodes(validators, seed), NeededCount: validatorCount, RoundTrip: &n.roundTrip,
-		Hold: protocol.MaxConfirmationHold,
+	witnessCount := n.genesis.GetValidatorWitnessCount()
+	// The order changes with each epoch, so that a faulty or lagging validator does not stay the first.
+	seed := s.validatorSeed + uint32(time.Since(s.createdAt)/n.genesis.Ledger.EpochDuration())
+	statuses, err := routing.Call[*protocol.LogStatus]{
+		Nodes: routing.OrderNodes(validators, seed), NeededCount: witnessCount, RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
 			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
@@ -104,4 +190,21 @@ func (n *Network) fetchStatuses(validatorCount int, seed uint32) ([]*protocol.Lo
 			return &proof.Status, nil
 		},
 	}.Run(ctx)
+	if len(statuses) > 0 {
+		latest := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare)
+		if _, err := n.adoptStatus(session.NewLogFacts(latest, len(statuses) >= witnessCount), latest.Configurations); err != nil {
+			return err
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("%d validators proved the log's status; expected %d: %w", len(statuses), witnessCount, err)
+	}
+	return nil
+}
+
+func (c *Client) queryStatus() {
+	c.network.status.affinity.Store(&c.affinity)
+	err := c.network.status.start().wait(c.network.ctx)
+	c.updateSession(func(now time.Duration) { c.session.FinishStatusQuery(now, err) })
+	_ = c.persist() // the next operation repeats a failed commit and reports it
 }

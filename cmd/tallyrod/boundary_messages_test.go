@@ -49,6 +49,7 @@ var requestTypes = map[string]wire.Message{
 	api.RouteOffer:             new(api.Offer),
 	api.RouteCompareLog:        &api.CompareRequest{Size: 1, WithPage: true},
 	protocol.RouteDiskLow:      new(wire.Empty), protocol.RouteEpoch: new(wire.Empty), protocol.RouteServerState: new(wire.Empty),
+	protocol.RouteRelayStatus: new(protocol.StatusRequest), ledgerapi.RouteSignStatus: new(protocol.StatusRequest),
 	protocol.RouteLogStatus: new(wire.Empty), protocol.RouteLedgerID: new(wire.Empty), protocol.RoutePing: new(wire.Empty),
 }
 

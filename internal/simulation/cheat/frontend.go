@@ -9,7 +9,7 @@ import (
 
 // startFrontEnd returns the endpoint overrides that put the provider between an online victim and the honest
 // servers. From the cheat on, it never answers a request that would confirm or relay the victim's view,
-// which delays the victim for longer than a refusal would.
+// or show it the log's status, which delays the victim for longer than a refusal would.
 func (s *targetedSession) startFrontEnd() (map[string]string, error) {
 	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
@@ -18,7 +18,7 @@ func (s *targetedSession) startFrontEnd() (map[string]string, error) {
 	for route, isWithheld := range map[string]bool{
 		protocol.RouteRead: false, protocol.RouteConfirmedRead: false, protocol.RouteWrite: false, protocol.RouteConfirmedWrite: false,
 		protocol.RouteProof: false, protocol.RouteHolder: false, protocol.RouteProgress: false, protocol.RouteRelayBoundary: false,
-		protocol.RouteConfirmation: true, protocol.RouteRelayAttest: true,
+		protocol.RouteConfirmation: true, protocol.RouteRelayAttest: true, protocol.RouteRelayStatus: true,
 	} {
 		server.Handle(route, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
 			if isWithheld && s.hasCheated.Load() {

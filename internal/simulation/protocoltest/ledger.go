@@ -45,6 +45,12 @@ func ProveLogStatus(genesis *protocol.Genesis, status protocol.LogStatus) *proto
 	return proof
 }
 
+// SignFreshStatus returns a relay's answer to a batch that has only request, signed by the validators of NewGenesis.
+func SignFreshStatus(genesis *protocol.Genesis, status protocol.LogStatus, request protocol.StatusRequest) *protocol.StatusResponse {
+	signatures := signAsValidators(status.FreshStatement(genesis.ID(), request.Challenge), genesis.GetValidatorWitnessCount())
+	return &protocol.StatusResponse{Fresh: &protocol.FreshStatus{Status: status, Signatures: signatures}}
+}
+
 // SignUpgrade returns the transaction that activates rulesVersion, signed by the validators of NewGenesis.
 func SignUpgrade(genesis *protocol.Genesis, rulesVersion uint64) []byte {
 	upgrade := api.Upgrade{RulesVersion: rulesVersion}

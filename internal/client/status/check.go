@@ -1,0 +1,159 @@
+package status
+
+import (
+	"errors"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// hedgeDelay is the time after which the next source is asked too, besides the round trips. A relay answers within 600 ms.
+	hedgeDelay, maxHedgeDelay = 750 * time.Millisecond, 1500 * time.Millisecond
+	// requestTimeout bounds a request, besides the round trips.
+	requestTimeout = 2 * time.Second
+	// maxRelayTimeout bounds the age of a status that a relay has held back.
+	maxRelayTimeout = 4 * time.Second
+	// connectionRoundTrips is what TCP, TLS 1.3 and one request take.
+	connectionRoundTrips = 3
+)
+
+// ErrNotSigned is a relay's answer that too few validators have signed for it.
+var ErrNotSigned = errors.New("too few validators signed the log's status for the relay")
+
+// Source is the receiver of a Request.
+type Source uint8
+
+// The sources, in the order in which a check asks them.
+const (
+	// SourceProvider is the edge or server to which the client is connected.
+	SourceProvider Source = iota
+	SourceAggregator
+	// SourceValidators asks more than a third of them on protocol.RouteLogStatus, and takes the latest status.
+	SourceValidators
+)
+
+// Check is one search for the log's final status.
+type Check struct {
+	IsFinished bool
+	// Err is nil if a finished check has found the status.
+	Err error
+
+	request protocol.StatusRequest
+	// resultTime is when the check failed, or else when it chose its nonce, because a relay can hold back a response.
+	resultTime time.Time
+	// The next source is asked hedgeAge after hedgeStart.
+	hedgeStart time.Time
+	hedgeAge   time.Duration
+
+	isAwaited, countsIfFailed, hasAskedValidators bool
+	askedMemberCount, pendingCount                int
+	// latestRequest is the Request.number of the source that was asked last.
+	latestRequest int
+}
+
+// Request is one call of a Check.
+type Request struct {
+	Check  *Check
+	Source Source
+	// Member counts the aggregators that the check has asked before.
+	Member int
+	// Body goes to protocol.RouteRelayStatus, unless Source is SourceValidators.
+	Body    protocol.StatusRequest
+	Timeout time.Duration
+
+	number int
+}
+
+// VerifyResponse returns the status in a relay's response. cache may be nil.
+func (r *Request) VerifyResponse(genesis *protocol.Genesis, ledgerID protocol.Hash, response *protocol.StatusResponse, cache *protocol.SignatureCache) (*protocol.LogStatus, error) {
+	if response.Fresh == nil {
+		return nil, ErrNotSigned
+	}
+	if err := response.Fresh.Verify(genesis, ledgerID, r.Body, cache); err != nil {
+		return nil, err
+	}
+	return &response.Fresh.Status, nil
+}
+
+func (t *Tracker) startCheck(now time.Time) *Check {
+	t.latest = &Check{request: protocol.NewStatusRequest(t.GenerateHash()), resultTime: now}
+	t.sendRequest(SourceProvider)
+	return t.latest
+}
+
+func (t *Tracker) sendRequest(source Source) {
+	check := t.latest
+	check.pendingCount++
+	check.latestRequest++
+	timeout := requestTimeout + connectionRoundTrips*t.GetRoundTrip()
+	if source != SourceValidators {
+		timeout = min(timeout, maxRelayTimeout)
+	}
+	t.effects.Requests = append(t.effects.Requests, Request{
+		Check: check, Source: source, Member: check.askedMemberCount, Body: check.request,
+		Timeout: timeout, number: check.latestRequest,
+	})
+}
+
+func (t *Tracker) scheduleHedge(now time.Time) {
+	t.latest.hedgeStart, t.latest.hedgeAge = now, min(hedgeDelay+connectionRoundTrips*t.GetRoundTrip(), maxHedgeDelay)
+	t.effects.TickAfter = t.latest.hedgeAge
+}
+
+// askNextSource skips the aggregators for an epoch after one has reported an outage of the ledger, in which checks are frequent.
+func (t *Tracker) askNextSource(now time.Time) {
+	check := t.latest
+	if check.askedMemberCount < t.GetMemberCount() && GetAge(now, t.outageReportedAt) >= t.Ledger.EpochDuration() {
+		t.sendRequest(SourceAggregator)
+		check.askedMemberCount++
+		t.scheduleHedge(now)
+	} else {
+		t.sendRequest(SourceValidators)
+		check.hasAskedValidators = true
+	}
+}
+
+// Tick asks the next source if the previous one is late.
+func (t *Tracker) Tick(now time.Time) {
+	check := t.latest
+	if check == nil || check.IsFinished || !check.isAwaited || check.hasAskedValidators {
+		return
+	}
+	if remaining := check.hedgeAge - GetAge(now, check.hedgeStart); remaining > 0 {
+		t.effects.TickAfter = remaining
+	} else {
+		t.askNextSource(now)
+	}
+}
+
+// FinishRequest ends request. err is nil if the driver has adopted a status that VerifyResponse or enough validators have proven.
+func (t *Tracker) FinishRequest(now time.Time, request Request, err error) {
+	check := request.Check
+	if check.IsFinished {
+		return
+	}
+	check.pendingCount--
+	if request.Source == SourceAggregator && errors.Is(err, ErrNotSigned) {
+		t.outageReportedAt = now
+	}
+	if err == nil || request.Source == SourceValidators || !check.isAwaited {
+		check.Err = err
+	}
+	switch {
+	case err == nil || (check.hasAskedValidators && check.pendingCount == 0):
+		t.finishCheck(now, check)
+	case !check.isAwaited: // The next check asks the replica that has answered the call.
+		t.finishCheck(now, check)
+		t.latest = nil
+	case !check.hasAskedValidators && request.number == check.latestRequest:
+		t.askNextSource(now)
+	}
+}
+
+func (t *Tracker) finishCheck(now time.Time, check *Check) {
+	if check.IsFinished, t.effects.Finished = true, check; check.Err != nil {
+		check.resultTime = now
+	}
+	t.updateValidity(now, check)
+}

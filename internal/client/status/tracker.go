@@ -1,0 +1,150 @@
+// Package status decides when a client checks the log's final status, and whom it asks: its provider, then
+// aggregators, and last the validators. Relays cannot forge or replay an answer, so they can only delay a check.
+// Tracker is a pure core: its driver owns the clock and the network.
+package status
+
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// A check's result is reused for reuseBlocks.
+	reuseBlocks = 2
+	// A client in use repeats the check after these fractions of an epoch, so that no call waits for it.
+	renewalDivisor, failedRenewalDivisor = 2, 8
+	// The provider's failures cause FailureCheckBurst checks at once, and then one in each 1/FailureCheckDivisor of an epoch.
+	FailureCheckDivisor, FailureCheckBurst = 4, 2
+)
+
+// Config holds the parameters of a Tracker.
+type Config struct {
+	Ledger       *protocol.LedgerParameters
+	GenerateHash func() protocol.Hash
+	// GetRoundTrip returns the estimate of a round trip, which the provider can inflate.
+	GetRoundTrip func() time.Duration
+	// GetMemberCount returns how many aggregators of group 0 include an honest one.
+	GetMemberCount func() int
+}
+
+// Validity says until when a client may count aggregators' signatures. Replaced aggregators may all be faulty, and only
+// the validators can show a replacement. A handover lasts longer than an epoch, so a check is valid for one. The zero value has expired.
+type Validity struct {
+	checkedAt             time.Time
+	renewalAge, expiryAge time.Duration
+}
+
+// GetAge is now.Sub(start) that also counts the time for which the device slept, and any step of its clock.
+func GetAge(now, start time.Time) time.Duration {
+	return max(now.Sub(start), now.Round(0).Sub(start).Abs())
+}
+
+// IsRenewalDue reports whether Tracker.Renew would start or join a check.
+func (v *Validity) IsRenewalDue(now time.Time) bool { return GetAge(now, v.checkedAt) >= v.renewalAge }
+
+// IsExpired reports whether a call must wait for that check.
+func (v *Validity) IsExpired(now time.Time) bool { return GetAge(now, v.checkedAt) >= v.expiryAge }
+
+// Effects is the work that the driver must do after an event.
+type Effects struct {
+	// Each request needs one call of FinishRequest.
+	Requests []Request
+	// Finished has ended, if it is not nil. The driver may cancel its remaining requests.
+	Finished *Check
+	// TickAfter, unless it is zero, replaces the time until the next Tick.
+	TickAfter time.Duration
+}
+
+// Tracker runs one check at a time for all clients that share it.
+type Tracker struct {
+	Config
+	// Validity is that of the latest check that counts.
+	Validity Validity
+
+	// latest is running or has finished.
+	latest  *Check
+	effects Effects
+	// outageReportedAt is when an aggregator last answered that the validators do not sign.
+	outageReportedAt time.Time
+	// failureDebt is the part of the failures' budget that was spent at failureDebtAt.
+	failureDebt   time.Duration
+	failureDebtAt time.Time
+}
+
+// TakeEffects returns and clears the effects of the events so far.
+func (t *Tracker) TakeEffects() (effects Effects) {
+	effects, t.effects = t.effects, Effects{}
+	return effects
+}
+
+// Prefetch asks the provider for the status that the caller's response will need. The check asks no other node
+// until somebody waits for it, so a slow provider does not move its sessions to the aggregators.
+func (t *Tracker) Prefetch(now time.Time) {
+	if t.Validity.IsExpired(now) && t.findReusable(now) == nil {
+		t.startCheck(now)
+	}
+}
+
+// Start returns the running check, one that has just finished, or else a new one.
+func (t *Tracker) Start(now time.Time) *Check {
+	check := t.findReusable(now)
+	if check == nil {
+		check = t.startCheck(now)
+	}
+	if !check.isAwaited && !check.IsFinished {
+		check.isAwaited = true
+		t.scheduleHedge(now)
+	}
+	return check
+}
+
+// Renew is for a caller that has just received a response, and so is not offline. It returns the check for which
+// that caller must wait, or nil. A check that fails counts, because calls must go on through an outage of the ledger.
+func (t *Tracker) Renew(now time.Time) *Check {
+	if !t.Validity.IsRenewalDue(now) {
+		return nil
+	}
+	check := t.Start(now)
+	if check.countsIfFailed = true; check.IsFinished {
+		t.updateValidity(now, check)
+	} else if t.Validity.IsExpired(now) {
+		return check
+	}
+	return nil
+}
+
+// StartAfterFailure is Start after nodes have failed a call. It returns nil above a low rate, because the provider can fail every call.
+func (t *Tracker) StartAfterFailure(now time.Time) *Check {
+	if check := t.findReusable(now); check == nil || !check.isAwaited && !check.IsFinished {
+		cost, debt := t.Ledger.EpochDuration()/FailureCheckDivisor, max(t.failureDebt-GetAge(now, t.failureDebtAt), 0)
+		if debt > (FailureCheckBurst-1)*cost {
+			return nil
+		}
+		t.failureDebt, t.failureDebtAt = debt+cost, now
+	}
+	return t.Start(now)
+}
+
+// DiscardResult keeps the latest result from being reused, because a later status is known to exist.
+func (t *Tracker) DiscardResult() {
+	if t.latest != nil && t.latest.IsFinished {
+		t.latest = nil
+	}
+}
+
+func (t *Tracker) findReusable(now time.Time) *Check {
+	if check := t.latest; check != nil && (!check.IsFinished || GetAge(now, check.resultTime) < reuseBlocks*t.Ledger.BlockInterval()) {
+		return check
+	}
+	return nil
+}
+
+func (t *Tracker) updateValidity(now time.Time, check *Check) {
+	epochDuration := t.Ledger.EpochDuration()
+	if check.Err == nil {
+		t.Validity = Validity{check.resultTime, epochDuration / renewalDivisor, epochDuration}
+	} else if check.countsIfFailed {
+		t.Validity = Validity{now, epochDuration / failedRenewalDivisor, epochDuration}
+	}
+}
