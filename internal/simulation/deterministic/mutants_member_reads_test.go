@@ -1,0 +1,19 @@
+package deterministic
+
+const (
+	memberReadCorePath     = "internal/aggregator/audit/member_read.go"
+	memberReadProtocolPath = "protocol/member_read.go"
+)
+
+var memberReadMutants = map[string]mutant{
+	"member read needs f+1 answers": {Confirmation, []patch{
+		{memberReadProtocolPath, "len(agreeing) >= g.Group.Quorum()", "len(agreeing) >= 2"}, {memberReadProtocolPath, "memberCount >= g.Group.Quorum()", "memberCount >= 2"},
+	}},
+	"member read ignores the record": {Confirmation, []patch{{memberReadProtocolPath, " && left.RecordHash == right.RecordHash", ""}}},
+	"member read with 2f peer heads": {Confirmation, []patch{{memberReadCorePath, "!c.containsEveryPeerHead(membership)", "!c.hasRecoveredHeads()"}}},
+}
+
+var memberReadSuspensionMutants = map[string]mutant{
+	"member read after the retirement": {Rule, []patch{{memberReadCorePath, "case c.suspension.isRetired:", "case false:"}}},
+	"member read before catching up":   {Confirmation, []patch{{memberReadCorePath, "!c.cosigner.hasCaughtUp &&", "false &&"}}},
+}
