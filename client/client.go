@@ -21,9 +21,11 @@ const defaultRetainedOperations = 100_000
 // Client is one identity that reads, writes and attests. It is safe for
 // concurrent use, and serves any number of sessions until Close.
 type Client struct {
-	network  *Network
-	options  Options
-	affinity routing.Affinity
+	network         *Network
+	options         Options
+	affinity        routing.Affinity
+	providerMonitor providerMonitor
+	memberBatcher   memberBatcher
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.
@@ -59,7 +61,7 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 	case strings.Contains(options.Publisher, "/"):
 		return nil, fmt.Errorf("%w: publisher name %q contains a slash", ErrInvalid, options.Publisher)
 	}
-	if err := options.Confirmation.Validate(); err != nil {
+	if err := cmp.Or(options.Confirmation.Validate(), options.Fallback.Validate()); err != nil {
 		return nil, err
 	}
 	if options.ContinueAfterViolation {
@@ -90,7 +92,7 @@ func (c *Client) createSession(log *auditedLog, keySeed protocol.Hash) {
 
 // Open returns a client with its own Network, and with a durable store in
 // stateDirectory unless that is empty. Close releases both. config supplies
-// options.SigningKey, options.Publisher and options.Confirmation if they are not set. ctx bounds the
+// options.SigningKey, options.Publisher, options.Confirmation and options.Fallback if they are not set. ctx bounds the
 // wait for another process that has the state directory open.
 func Open(ctx context.Context, config *Config, stateDirectory string, options Options) (*Client, error) {
 	if options.SigningKey == nil {
@@ -100,7 +102,7 @@ func Open(ctx context.Context, config *Config, stateDirectory string, options Op
 		}
 		options.SigningKey, options.Publisher = key, cmp.Or(options.Publisher, config.Publisher)
 	}
-	options.Confirmation = cmp.Or(options.Confirmation, config.Confirmation)
+	options.Confirmation, options.Fallback = cmp.Or(options.Confirmation, config.Confirmation), cmp.Or(options.Fallback, config.Fallback)
 	network, err := config.NewNetwork()
 	if err != nil {
 		return nil, err

@@ -44,6 +44,8 @@ type Config struct {
 	Transport Transport `yaml:"transport,omitempty"`
 	// Confirmation is the default of Options.Confirmation in Open.
 	Confirmation ConfirmationPolicy `yaml:"confirmation,omitempty"`
+	// Fallback is the default of Options.Fallback in Open.
+	Fallback Fallback `yaml:"fallback,omitempty"`
 	// EndpointOverrides maps a node's published URL to the URL to connect to.
 	EndpointOverrides map[string]string `yaml:"endpoint_overrides,omitempty"`
 }
@@ -74,7 +76,7 @@ func parseConfig(data []byte) (*Config, error) {
 	if config.GenesisFile == "" {
 		return nil, errors.New("genesis_file is required")
 	}
-	return config, errors.Join(config.Transport.validate(), config.Confirmation.Validate())
+	return config, errors.Join(config.Transport.validate(), config.Confirmation.Validate(), config.Fallback.Validate())
 }
 
 // LoadGenesis reads and validates GenesisFile.

@@ -38,6 +38,9 @@ var (
 	// ErrUnconfirmed reports a valid response without a confirmation: under ConfirmationRequire, at the
 	// call's deadline, or if neither the aggregators nor the validators answer. It wraps ErrUnavailable.
 	ErrUnconfirmed = clienterror.ErrUnconfirmed
+	// ErrDeletionPending reports that the aggregators refuse a read, because they hold a deletion of its key, or a revocation
+	// of its publisher, that the provider has not applied. It wraps ErrUnavailable.
+	ErrDeletionPending = fmt.Errorf("%w: a deletion of the key, or the revocation of its publisher, is pending", ErrUnavailable)
 	// ErrNotCovered matches every [*NotCoveredError].
 	ErrNotCovered = errors.New("attestation is not covered")
 )

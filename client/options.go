@@ -42,6 +42,8 @@ type Options struct {
 
 	// Confirmation is the policy of calls whose context has none from [WithConfirmation] (default: DefaultConfirmation).
 	Confirmation ConfirmationPolicy
+	// Fallback selects who answers reads while the provider cannot (default: FallbackNone).
+	Fallback Fallback
 	// ManualAttestation turns the schedule off: only Attest and Close attest.
 	ManualAttestation bool
 	// ManualResend holds the pending writes back until [Client.ResendWrites], so that the application

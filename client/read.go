@@ -41,8 +41,18 @@ func checkQueries(queries []protocol.KeyQuery) error {
 	return nil
 }
 
-// readItems logs the operations when the response arrives, so that one attestation has them and their view. items is valid only without an error.
-func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
+// newItem returns the answer to query. record is nil for a key that was never written.
+func newItem(query protocol.KeyQuery, record *protocol.Write, value []byte, generation uint64) Item {
+	item := Item{Key: query.Key, Value: value, Generation: generation}
+	if record != nil {
+		item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
+		item.Signer, item.RegistrationVersion, item.Unchanged = record.Signer, record.RegistrationVersion, record.Version == query.KnownVersion
+	}
+	return item
+}
+
+// readFromProvider logs the operations when the response arrives, so that one attestation has them and their view. items is valid only without an error.
+func (c *Client) readFromProvider(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
 	return c.read(ctx, queries, false, func(exchange *readExchange) {
 		proofByteCount := exchange.responseByteCount
 		for index := range queries {
@@ -50,11 +60,8 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		}
 		for index, query := range exchange.request.Queries {
 			result := &exchange.response.Results[index]
-			item := Item{Key: query.Key, Value: result.Value, Head: exchange.response.Checkpoint.TreeHead, Generation: exchange.generation, ProofByteCount: proofByteCount}
-			if record := result.State.Record; record != nil {
-				item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
-				item.Unchanged = record.Version == query.KnownVersion
-			}
+			item := newItem(query, result.State.Record, result.Value, exchange.generation)
+			item.Head, item.ProofByteCount = exchange.response.Checkpoint.TreeHead, proofByteCount
 			exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
 			item.Operation = c.logOperation(&exchange.operation)
 			if c.journal != nil {

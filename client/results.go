@@ -24,11 +24,17 @@ type Item struct {
 	Version uint64 `json:"version"`
 	// ValueHash is the SHA-256 of the value, and zero unless Found.
 	ValueHash protocol.Hash `json:"value_hash,omitzero"`
+	// Signer wrote this version, also if it is a deletion. It is zero for a key that was never written.
+	Signer protocol.PublicKey `json:"signer,omitzero"`
+	// RegistrationVersion is the version of the publisher's registration under which Signer wrote, and 0 for the owner.
+	RegistrationVersion uint64 `json:"registration_version"`
 	// Unchanged says that Version is the query's KnownVersion, so Value is nil.
 	Unchanged bool   `json:"unchanged,omitempty"`
 	Value     []byte `json:"value,omitempty"`
 	// Confirmed says that 2f+1 aggregators have cosigned the read's log, so it misses no confirmed write.
 	Confirmed bool `json:"confirmed"`
+	// FromAggregators says that they have answered instead of the provider. Head, ProofByteCount and Operation are then zero.
+	FromAggregators bool `json:"from_aggregators,omitempty"`
 	// Head is the log position of the read.
 	Head protocol.TreeHead `json:"head"`
 	// Generation counts the migrations before the read's log. A version identifies a value only within one generation.

@@ -13,6 +13,9 @@ type Item struct {
 	Found bool
 	// Version is 0 for a key that was never written.
 	Version int64
+	// Signer is the hexadecimal public key that wrote this version, or empty. RegistrationVersion is 0 if it is the owner's.
+	Signer              string
+	RegistrationVersion int64
 	// Unchanged says that Version is the caller's known version, so Value is empty.
 	Unchanged bool
 	// Confirmed says that 2f+1 aggregators have cosigned the log that answered the read.
@@ -22,7 +25,11 @@ type Item struct {
 }
 
 func newItem(item client.Item) *Item {
-	return &Item{Key: item.Key, Found: item.Found, Version: int64(item.Version), Unchanged: item.Unchanged, Confirmed: item.Confirmed, Value: item.Value}
+	result := &Item{Key: item.Key, Found: item.Found, Version: int64(item.Version), Unchanged: item.Unchanged, Confirmed: item.Confirmed, Value: item.Value}
+	if item.Version > 0 {
+		result.Signer, result.RegistrationVersion = item.Signer.String(), int64(item.RegistrationVersion)
+	}
+	return result
 }
 
 // Get reads key. An absent key is not an error.

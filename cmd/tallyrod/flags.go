@@ -20,6 +20,7 @@ type clientFlags struct {
 	configPath     string
 	stateDirectory string // empty selects the default of the configuration
 	confirmation   client.ConfirmationPolicy
+	fallback       client.Fallback
 }
 
 // addClientFlags adds --config, --state-directory and --confirmation to command and to its
@@ -38,14 +39,19 @@ func (f *clientFlags) addConfirmationFlag(command *cobra.Command) {
 		"`policy` for the aggregators' confirmation of each response: require, wait or background (default: the configuration's, or "+string(client.DefaultConfirmation)+")")
 }
 
-// loadConfig reads --config and applies --confirmation.
+func (f *clientFlags) addFallbackFlag(command *cobra.Command) {
+	command.Flags().StringVar((*string)(&f.fallback), "fallback", "",
+		"`source` of reads while the provider is silent, unconfirmed or convicted: aggregators or none (default: the configuration's, or none)")
+}
+
+// loadConfig reads --config and applies --confirmation and --fallback.
 func (f *clientFlags) loadConfig() (*client.Config, error) {
 	config, err := loadClientConfig(f.configPath)
 	if err != nil {
 		return nil, err
 	}
-	config.Confirmation = cmp.Or(f.confirmation, config.Confirmation)
-	return config, config.Confirmation.Validate()
+	config.Confirmation, config.Fallback = cmp.Or(f.confirmation, config.Confirmation), cmp.Or(f.fallback, config.Fallback)
+	return config, cmp.Or(config.Confirmation.Validate(), config.Fallback.Validate())
 }
 
 // getStateDirectory returns --state-directory, or else defaultName beside the configuration file.

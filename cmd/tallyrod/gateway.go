@@ -53,6 +53,7 @@ The HTTP clients trust the gateway, so the directory owner runs it, not the prov
 	}
 	addConfigFlag(command, &flags.configPath)
 	flags.addConfirmationFlag(command)
+	flags.addFallbackFlag(command)
 	flags.listenOptions = addListenFlags(command, "127.0.0.1:8080")
 	set := command.Flags()
 	set.StringVar(&flags.stateDirectory, "state-directory", "",

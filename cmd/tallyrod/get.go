@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -20,13 +21,19 @@ response fails verification. With --json the value is in base64.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addSessionFlags(command)
+	flags.addFallbackFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var item client.Item
 		err := flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
 			item, err = c.Get(ctx, arguments[0])
 			return err
 		})
-		if err != nil {
+		if item.FromAggregators {
+			printProgress(command, "the aggregators have answered instead of the provider")
+		}
+		if item.FromAggregators && errors.Is(err, client.ErrViolation) {
+			printProgress(command, "warning: %v", err)
+		} else if err != nil {
 			return err
 		}
 		if isJSONOutput(command) {

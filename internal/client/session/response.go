@@ -11,7 +11,7 @@ func (c *Call) NewReadRequest(salt protocol.Hash, queries []protocol.KeyQuery) p
 	if count := len(c.Views.Checkpoints); count > 0 {
 		largestView = c.Views.Checkpoints[count-1]
 	}
-	return protocol.ReadRequest{Nonce: protocol.DeriveNonce(salt, largestView), Queries: c.clearAmbiguousVersions(queries), Views: c.Views.List()}
+	return protocol.ReadRequest{Nonce: protocol.DeriveNonce(salt, largestView), Queries: c.Log.ClearAmbiguousVersions(queries), Views: c.Views.List()}
 }
 
 // VerifyRead checks the response to a read. confirmation may be nil, and an invalid one counts as absent.

@@ -100,10 +100,10 @@ func (c *Core) recordVersions(versions []SeenVersion) {
 	}
 }
 
-// clearAmbiguousVersions returns queries without their known versions on a successor log, because the application may have them from an earlier one.
+// ClearAmbiguousVersions returns queries without their known versions on a successor log, because the application may have them from an earlier one.
 // A migration can drop a write that is not saved, and the successor then gives its version to another.
-func (c *Call) clearAmbiguousVersions(queries []protocol.KeyQuery) []protocol.KeyQuery {
-	if c.Log.Generation == 0 {
+func (s *LogStatus) ClearAmbiguousVersions(queries []protocol.KeyQuery) []protocol.KeyQuery {
+	if s.Generation == 0 {
 		return queries
 	}
 	queries = slices.Clone(queries)

@@ -170,6 +170,8 @@ func (h *Handler) fetchItem(ctx context.Context, key string) (client.Item, error
 func (h *Handler) writeFailure(writer http.ResponseWriter, request *http.Request, err error) {
 	status, message := http.StatusServiceUnavailable, "no verified answer is available"
 	switch {
+	case errors.Is(err, client.ErrDeletionPending):
+		message = "a deletion of the key, or the revocation of its publisher, is pending"
 	case errors.Is(err, client.ErrViolation):
 		status, message = http.StatusBadGateway, "the server is convicted or has signed conflicting checkpoints"
 	case errors.Is(err, client.ErrRejected):

@@ -32,8 +32,8 @@ type Monitor struct {
 	registry *prometheus.Registry
 	factory  promauto.Factory
 
-	attestations prometheus.Counter
-	violation    prometheus.Gauge
+	attestations, fallbackReads prometheus.Counter
+	violation                   prometheus.Gauge
 	// unattestedSince is the time, in Unix nanoseconds, of the first read after the last attestation, or 0.
 	unattestedSince atomic.Int64
 	// needsProbe says that the latest read has failed, and isUnavailable that no read has succeeded since a probe failed.
@@ -47,7 +47,8 @@ func NewMonitor(logger *slog.Logger) *Monitor {
 	m := &Monitor{logger: logger, registry: node.NewRegistry("gateway")}
 	m.factory = promauto.With(prometheus.WrapRegistererWithPrefix("tallyrod_gateway_", m.registry))
 	m.attestations = m.factory.NewCounter(prometheus.CounterOpts{Name: "attestations_total", Help: "Attestations handed over."})
-	m.violation = m.factory.NewGauge(prometheus.GaugeOpts{Name: "violation", Help: "1 while the gateway fails closed."})
+	m.fallbackReads = m.factory.NewCounter(prometheus.CounterOpts{Name: "fallback_reads_total", Help: "Reads that the aggregators answered instead of the provider."})
+	m.violation = m.factory.NewGauge(prometheus.GaugeOpts{Name: "violation", Help: "1 while the gateway uses no answer of the provider, which has violated the protocol."})
 	m.factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "unattested_age_seconds", Help: "Time since the first answer after the last attestation; 0 if there is none."},
 		func() float64 {
 			if since := m.unattestedSince.Load(); since != 0 {
@@ -99,7 +100,11 @@ func (c observedClient) GetIfChanged(ctx context.Context, key string, knownVersi
 	item, err := c.reader.GetIfChanged(ctx, key, knownVersion)
 	if c.monitor.needsProbe.Store(err != nil); err == nil {
 		c.monitor.isUnavailable.Store(false)
-		c.monitor.unattestedSince.CompareAndSwap(0, time.Now().UnixNano())
+		if item.FromAggregators {
+			c.monitor.fallbackReads.Inc()
+		} else {
+			c.monitor.unattestedSince.CompareAndSwap(0, time.Now().UnixNano())
+		}
 	}
 	return item, err
 }
@@ -151,7 +156,7 @@ func (m *Monitor) FollowAudit(ctx context.Context, c *client.Client) error {
 // NewHandler returns the monitoring endpoints. They need a port of their own, because every path is a valid key.
 func (m *Monitor) NewHandler(c *client.Client) http.Handler {
 	routes := http.NewServeMux()
-	for path, handler := range node.NewMonitoringRoutes(m.registry, func() error { return cmp.Or(c.CheckViolation(), m.checkAvailability()) }) {
+	for path, handler := range node.NewMonitoringRoutes(m.registry, func() error { return cmp.Or(c.CheckReads(), m.checkAvailability()) }) {
 		routes.Handle("GET "+path, handler)
 	}
 	return routes

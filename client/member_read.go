@@ -1,0 +1,199 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// memberBatchInterval is the least time between two batches of a Client that are not full.
+	memberBatchInterval = 2 * time.Millisecond
+	// memberBatchValueBytes bounds the values in a batch, so that a large one delays no other read.
+	memberBatchValueBytes = 256 << 10
+	// memberReadTimeout bounds a batch, besides its round trips.
+	memberReadTimeout = 2 * time.Second
+)
+
+// memberBatcher joins the concurrent reads of a Client that go to the aggregators, so that they share three signatures.
+type memberBatcher struct {
+	mutex sync.Mutex
+	// next has not been sent, or is nil.
+	next   *memberBatch
+	sentAt time.Time
+	// failureCount selects among the configuration in force and the scheduled ones, since a status does not show which has taken over.
+	failureCount atomic.Uint32
+}
+
+type memberBatch struct {
+	queries []protocol.KeyQuery
+	// bounds has the index of each read's first query.
+	bounds []int
+	// The fields below are set before done is closed.
+	done      chan struct{}
+	cosigners *protocol.Cosigners
+	members   []*routing.Node
+	responses []*protocol.MemberReadResponse
+	err       error
+}
+
+// joinMemberBatch returns a batch that is sent after the call, and the index of queries in it.
+func (c *Client) joinMemberBatch(queries []protocol.KeyQuery) (*memberBatch, int) {
+	b := &c.memberBatcher
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next == nil || len(b.next.queries)+len(queries) > protocol.MaxRequestKeys {
+		batch := &memberBatch{done: make(chan struct{})}
+		b.next = batch
+		time.AfterFunc(memberBatchInterval-time.Since(b.sentAt), func() {
+			b.mutex.Lock()
+			if b.sentAt = time.Now(); b.next == batch {
+				b.next = nil
+			}
+			b.mutex.Unlock()
+			batch.err = c.sendMemberBatch(batch)
+			close(batch.done)
+		})
+	}
+	begin := len(b.next.queries)
+	b.next.queries, b.next.bounds = append(b.next.queries, queries...), append(b.next.bounds, begin)
+	return b.next, begin
+}
+
+func (c *Client) sendMemberBatch(batch *memberBatch) error {
+	n := c.network
+	failureCount := c.memberBatcher.failureCount.Load()
+	candidates := n.current.Load().status.Load().ListCosigners()
+	batch.cosigners = candidates[int(failureCount)%len(candidates)]
+	members, err := n.getNodes(batch.cosigners.Group)
+	if err != nil {
+		return err
+	}
+	batch.members = routing.OrderNodes(members, c.affinity.Seed)
+	ctx, cancel := routing.WithDefaultTimeout(n.ctx, n.roundTrip.ExtendTimeout(memberReadTimeout))
+	defer cancel()
+	nonce := protocol.GenerateHash()
+	batch.responses, err = routing.Call[*protocol.MemberReadResponse]{
+		Nodes: batch.members, NeededCount: batch.cosigners.Group.Quorum(), RoundTrip: &n.roundTrip, IsComplete: batch.isDecided,
+		Attempt: func(ctx context.Context, member *routing.Node) (*protocol.MemberReadResponse, error) {
+			request, response := &protocol.MemberReadRequest{Nonce: nonce, Queries: batch.queries}, new(protocol.MemberReadResponse)
+			if member == batch.members[0] {
+				request.MaxValueBytes = memberBatchValueBytes
+			}
+			if err := member.CallWire(ctx, protocol.RouteMemberRead, wire.Encode(request), response); err != nil {
+				return nil, routing.MarkFinal(err) // The caller repeats the whole read.
+			} else if err := batch.cosigners.VerifyMemberRead(request, slices.Index(members, member), response); err != nil {
+				return nil, routing.MarkFinal(err)
+			}
+			return response, nil
+		},
+	}.Run(ctx)
+	if len(batch.responses) < batch.cosigners.Group.Quorum() {
+		c.memberBatcher.failureCount.CompareAndSwap(failureCount, failureCount+1)
+		go n.status.checkAfterFailure(n.ctx)
+		return fmt.Errorf("%d aggregators answered; expected %d: %w", len(batch.responses), batch.cosigners.Group.Quorum(), err)
+	}
+	return nil
+}
+
+// isDecided reports whether further responses would change the outcome of no read.
+func (b *memberBatch) isDecided(responses []*protocol.MemberReadResponse) bool {
+	if len(responses) == len(b.members) {
+		return true
+	}
+	for index, begin := range b.bounds {
+		end := len(b.queries)
+		if index+1 < len(b.bounds) {
+			end = b.bounds[index+1]
+		}
+		if b.cosigners.FindReadQuorum(responses, begin, end) == nil && b.findPendingDeletion(responses, begin, end) == nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (b *memberBatch) findPendingDeletion(responses []*protocol.MemberReadResponse, begin, end int) error {
+	for index := begin; index < end; index++ {
+		if b.cosigners.IsDeletionPending(responses, index) {
+			return fmt.Errorf("%w: key %q", ErrDeletionPending, b.queries[index].Key)
+		}
+	}
+	return nil
+}
+
+// readFromMembers makes one attempt. Its reads have no receipt of the provider, so they are in no attestation.
+func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
+	c.network.status.prefetch(&c.affinity)
+	log := c.network.current.Load()
+	queries = log.status.Load().ClearAmbiguousVersions(queries)
+	batch, begin := c.joinMemberBatch(queries)
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return errors.New("the aggregators have not answered")
+	}
+	if err := batch.findPendingDeletion(batch.responses, begin, begin+len(queries)); err != nil || batch.err != nil {
+		return errors.Join(err, batch.err)
+	}
+	quorum := batch.cosigners.FindReadQuorum(batch.responses, begin, begin+len(queries))
+	if quorum == nil {
+		return fmt.Errorf("fewer than %d aggregators have the same record on one branch", batch.cosigners.Group.Quorum())
+	}
+	if err := c.network.status.awaitRecent(ctx); err != nil {
+		return err
+	}
+	if err := c.network.current.Load().status.Load().CheckMemberRead(batch.cosigners); err != nil {
+		return err
+	} else if log.ID != batch.cosigners.Log.ID {
+		return errReconfigured
+	}
+	valueByteCount := 0
+	for index, query := range queries {
+		agreed, err := log.FindAgreedRecord(quorum, begin+index, query.Key)
+		if err == nil && !query.OmitsValue(agreed.Record) && agreed.Value == nil && agreed.Record.ValueHash != protocol.HashBytes(nil) {
+			agreed.Value, err = c.network.fetchMemberValue(ctx, batch.members, agreed.Record)
+		}
+		if err != nil {
+			return err
+		} else if query.OmitsValue(agreed.Record) {
+			agreed.Value = nil
+		} else if valueByteCount += len(agreed.Value); valueByteCount > protocol.MaxValueBytes {
+			return protocol.Errorf(protocol.CodeTooLarge, "the values of the read exceed %d bytes", protocol.MaxValueBytes)
+		}
+		items[index] = newItem(query, agreed.Record, agreed.Value, log.Generation)
+		items[index].Confirmed, items[index].FromAggregators = true, true
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.closed {
+		return ErrClosed
+	}
+	return nil
+}
+
+// fetchMemberValue fails if the key has changed at every member since record.
+func (n *Network) fetchMemberValue(ctx context.Context, members []*routing.Node, record *protocol.Write) (protocol.Bytes, error) {
+	request := wire.Encode(&protocol.MemberReadRequest{Queries: []protocol.KeyQuery{{Key: record.Key}}, MaxValueBytes: protocol.MaxValueBytes})
+	return routing.Call[protocol.Bytes]{
+		Nodes: routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip,
+		Attempt: func(ctx context.Context, member *routing.Node) (protocol.Bytes, error) {
+			var response protocol.MemberReadResponse
+			if err := member.CallWire(ctx, protocol.RouteMemberRead, request, &response); err != nil {
+				return nil, err
+			} else if len(response.Records) != 1 || protocol.HashBytes(response.Records[0].Value) != record.ValueHash {
+				return nil, routing.MarkFinal(fmt.Errorf("the aggregator lacks the value of key %q version %d", record.Key, record.Version))
+			}
+			return response.Records[0].Value, nil
+		},
+	}.GetFirst(ctx)
+}
