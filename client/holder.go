@@ -39,7 +39,7 @@ func (q holderQuery) proveHolder(ctx context.Context, holder *routing.Node) (Wri
 		return WriteStatus{}, err
 	}
 	write := held.Entry.Write
-	if write == nil || write.Key != q.Key || write.Version != q.Version {
+	if write == nil || write.Key != q.Key || !write.HoldsVersion(q.Version) {
 		return WriteStatus{}, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, q.Key, q.Version)
 	}
 	status := WriteStatus{

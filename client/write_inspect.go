@@ -188,7 +188,7 @@ func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Check
 			if err := node.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {
 				return nil, err
 			}
-			if write := held.Entry.Write; write == nil || write.Key != key || write.Version != version {
+			if write := held.Entry.Write; write == nil || write.Key != key || !write.HoldsVersion(version) {
 				return nil, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
 			}
 			var response protocol.ProofResponse

@@ -65,5 +65,5 @@ func (l *Log) BeforeFormat2() *Log {
 
 // NeedsFormat2 reports whether e is invalid for a verifier that cannot decode entry format 2.
 func (e *Evidence) NeedsFormat2() bool {
-	return (e.InvalidEntry != nil && e.InvalidEntry.Activation != nil) || e.containsWrite(func(write *Write) bool { return write.Predecessor != Hash{} })
+	return (e.InvalidEntry != nil && e.InvalidEntry.Activation != nil) || e.containsWrite(func(write *Write) bool { return write.Predecessor != Hash{} || write.IsForced })
 }

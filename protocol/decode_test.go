@@ -19,7 +19,7 @@ func buildSampleMessages() []wire.Message {
 	response, proof := log.Read(request), log.Prove(log.Size(), 3)
 	checkpoint, write := log.Checkpoint(), log.NewWrite("acme", "acme/1", []byte("value"))
 	attestation := &protocol.Attestation{Views: []protocol.Checkpoint{checkpoint}}
-	verdict := protocol.Record{Verdict: &protocol.Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonLogWithheld, Bundles: make([]protocol.PostedBundle, 1)}}
+	verdict := protocol.Record{Verdict: &protocol.Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonWriteWithheld, Bundles: make([]protocol.PostedBundle, 1)}}
 	recordProof := protocoltest.ProveRecords(genesis, verdict)[0]
 	messages := []wire.Message{
 		request, response, attestation, &verdict, recordProof, &response.Tick, &protocol.Operation{Key: "key"},
@@ -40,7 +40,7 @@ func buildSampleMessages() []wire.Message {
 		&protocol.Record{Progress: &protocol.Progress{Convicted: true}}, &protocol.Record{Configuration: &genesis.Log},
 		&protocol.Transaction{Bundle: &protocol.Bundle{Folded: &checkpoint}}, &protocol.Transaction{DirectAttestation: attestation},
 		&protocol.Transaction{Commitment: &protocol.ProvenCommitment{Proof: proof}}, &protocol.Transaction{CrossCheck: &protocol.CrossCheck{Proof: proof}},
-		&protocol.Transaction{Report: &protocol.Report{Overdue: &protocol.OverdueReport{Reason: protocol.ReasonLogWithheld}}},
+		&protocol.Transaction{Report: &protocol.Report{Overdue: &protocol.OverdueReport{Reason: protocol.ReasonWriteWithheld}}},
 		&protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: 2}}},
 	}
 	evidence := buildTrueEvidence()

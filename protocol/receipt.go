@@ -357,7 +357,7 @@ func (l *Log) VerifyWrite(views Views, request *WriteRequest, response *WriteRes
 			continue
 		}
 		submitted, held := &request.Writes[index].Write, result.Holder.Entry.Write
-		if held == nil || held.Key != submitted.Key || held.Version != submitted.Version {
+		if held == nil || held.Key != submitted.Key || !held.HoldsVersion(submitted.Version) {
 			return Frontier{}, fmt.Errorf("receipt does not hold key %q version %d", submitted.Key, submitted.Version)
 		}
 		if err := proven.CheckLeaf(result.Holder.Index, result.Holder.Entry.LeafHash()); err != nil {

@@ -39,9 +39,24 @@ const (
 	ReasonCommitmentMissing Reason = iota + 1
 	ReasonViewUnresolved
 	ReasonLogWithheld
+	// ReasonWriteWithheld is a forced deletion that the server has not applied. It has no unaccounted checkpoint.
+	ReasonWriteWithheld
 )
 
-var reasonNames = enumNames[Reason]{"commitment_missing", "view_unresolved", "log_withheld"}
+// codeReason codes reason and then the unaccounted checkpoints. ReasonLogWithheld always has one, so that reason
+// without one stands for ReasonWriteWithheld, which clients that know only three reasons can then decode.
+func codeReason(c *wire.Codec, reason *Reason, codeUnaccounted func() (isEmpty bool)) {
+	encoded := min(*reason, ReasonLogWithheld)
+	wire.Enum(c, &encoded, ReasonLogWithheld)
+	if codeUnaccounted() && encoded == ReasonLogWithheld {
+		encoded = ReasonWriteWithheld
+	}
+	if c.Decoding() {
+		*reason = encoded
+	}
+}
+
+var reasonNames = enumNames[Reason]{"commitment_missing", "view_unresolved", "log_withheld", "write_withheld"}
 
 func (r Reason) String() string { return reasonNames.format(r) }
 
@@ -112,8 +127,10 @@ func (v *Verdict) Code(c *wire.Codec) {
 	case Convicted:
 		c.Uint(&v.ConvictionIndex)
 	case Unverified:
-		wire.Enum(c, &v.Reason, ReasonLogWithheld)
-		wire.List(c, &v.Unaccounted, MaxVerdictUnaccounted)
+		codeReason(c, &v.Reason, func() bool {
+			wire.List(c, &v.Unaccounted, MaxVerdictUnaccounted)
+			return len(v.Unaccounted) == 0
+		})
 	}
 	c.Uint(&v.LedgerWrites)
 	c.Uint(&v.HashCount)

@@ -246,6 +246,8 @@ type OverdueReport struct {
 func (r *OverdueReport) Code(c *wire.Codec) {
 	c.Uint(&r.Epoch)
 	c.Uint(&r.Height)
-	wire.Enum(c, &r.Reason, ReasonLogWithheld)
-	wire.Optional(c, &r.Unaccounted)
+	codeReason(c, &r.Reason, func() bool {
+		wire.Optional(c, &r.Unaccounted)
+		return r.Unaccounted == nil
+	})
 }

@@ -29,7 +29,7 @@ func (o *OperationID) UnmarshalText(text []byte) error { return decodeHex(o[:], 
 // Write is a signed change to one key. A key's latest write is its record in the state trie.
 type Write struct {
 	Key string `json:"key"`
-	// Version is the key's previous version plus 1. A key never written has version 0.
+	// Version is the key's previous version plus 1, unless IsForced is set. A key never written has version 0.
 	Version   uint64 `json:"version"`
 	Tombstone bool   `json:"tombstone"`
 	// Binding is zero in a log without a write nonce.
@@ -43,6 +43,10 @@ type Write struct {
 	OperationID         OperationID `json:"operation_id"`
 	Signer              PublicKey   `json:"signer"`
 	Signature           Signature   `json:"signature"`
+	// IsForced marks a tombstone of entry format 2 that names no predecessor and may skip versions.
+	IsForced bool `json:"forced,omitempty" sample:"-"`
+	// ReplacedVersion is that of the record that a forced deletion has replaced. The server sets it, and it is not signed.
+	ReplacedVersion uint64 `json:"replaced_version,omitempty" sample:"-"`
 }
 
 func (w *Write) codeSigned(c *wire.Codec) {
@@ -56,9 +60,9 @@ func (w *Write) codeSigned(c *wire.Codec) {
 	w.Signer.Code(c)
 }
 
-// codeFlags codes Tombstone, Binding and Predecessor. Higher flags are reserved.
+// codeFlags codes Tombstone, Binding, Predecessor and IsForced. Higher flags are reserved.
 func (w *Write) codeFlags(c *wire.Codec) {
-	const tombstoneFlag, bindingFlag, predecessorFlag = 1, 2, 4
+	const tombstoneFlag, bindingFlag, predecessorFlag, forcedFlag = 1, 2, 4, 8
 	flags := 0
 	if w.Tombstone {
 		flags |= tombstoneFlag
@@ -69,14 +73,20 @@ func (w *Write) codeFlags(c *wire.Codec) {
 	if w.Predecessor != (Hash{}) {
 		flags |= predecessorFlag
 	}
-	if flags = c.Count(flags, tombstoneFlag|bindingFlag|predecessorFlag); c.Decoding() {
-		w.Tombstone, w.Binding, w.Predecessor = flags&tombstoneFlag != 0, Binding{}, Hash{}
+	if w.IsForced {
+		flags |= forcedFlag
+	}
+	if flags = c.Count(flags, tombstoneFlag|bindingFlag|forcedFlag); c.Decoding() {
+		w.Tombstone, w.Binding, w.Predecessor, w.IsForced, w.ReplacedVersion = flags&tombstoneFlag != 0, Binding{}, Hash{}, flags&forcedFlag != 0, 0
 	}
 	if flags&bindingFlag != 0 {
 		w.Binding.Code(c)
 	}
 	if flags&predecessorFlag != 0 {
 		codePredecessor(c, &w.Predecessor, w.Binding)
+	}
+	if c.Decoding() && w.IsForced && (!w.Tombstone || !w.Binding.HasFormat2()) {
+		c.Failf("forced write has flags %d and write nonce %d; expected a tombstone of entry format 2", flags, w.Binding.Nonce)
 	}
 }
 
@@ -89,7 +99,9 @@ func codePredecessor(c *wire.Codec, predecessor *Hash, binding Binding) {
 // Code implements wire.Message.
 func (w *Write) Code(c *wire.Codec) {
 	w.codeSigned(c)
-	w.Signature.Code(c)
+	if w.Signature.Code(c); w.IsForced {
+		c.Uint(&w.ReplacedVersion)
+	}
 }
 
 // Hash returns the record hash that the state trie stores, or zero if w is nil.
@@ -170,7 +182,10 @@ func (l *Log) CheckWrite(write *Write, currentVersion uint64, currentHash Hash, 
 	if err := l.CheckAuthorization(write, registration); err != nil {
 		return err
 	}
-	if write.Version != currentVersion+1 {
+	if write.IsForced && (!write.canSkipFrom(currentVersion) || write.ReplacedVersion != currentVersion) {
+		return Errorf(CodeConflict, "forced deletion of key %q from version %d to %d cannot replace version %d", write.Key, write.ReplacedVersion, write.Version, currentVersion)
+	}
+	if !write.IsForced && write.Version != currentVersion+1 {
 		return Errorf(CodeConflict, "write of key %q has version %d; expected %d", write.Key, write.Version, currentVersion+1)
 	}
 	if !write.CanReplace(currentHash) {

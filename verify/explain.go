@@ -39,6 +39,7 @@ var reasonClauses = map[protocol.Reason]string{
 	protocol.ReasonCommitmentMissing: "did not commit to its log",
 	protocol.ReasonViewUnresolved:    "did not show that every checkpoint it signed is part of its log",
 	protocol.ReasonLogWithheld:       "did not give the aggregators its log",
+	protocol.ReasonWriteWithheld:     "did not apply a deletion that the aggregators gave it",
 }
 
 func explainVerdict(verdict *protocol.Verdict) []string {

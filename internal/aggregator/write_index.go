@@ -142,7 +142,7 @@ func (l indexedLog) ObserveWrite(key string, version uint64) (*protocol.Observat
 	if err != nil {
 		return nil, err
 	}
-	if entry.Write == nil || entry.Write.Key != key || entry.Write.Version != version {
+	if entry.Write == nil || entry.Write.Key != key || !entry.Write.HoldsVersion(version) {
 		l.writes.locations.Remove(lookup.getID()) // A listing has replaced the log.
 		return nil, audit.ErrLookupPending
 	}

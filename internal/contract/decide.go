@@ -120,14 +120,21 @@ func (l *LogState) decide(deadlineBlocks uint64) *protocol.Verdict {
 func (l *LogState) describeUnverified(epoch uint64, overdue []Slot) *protocol.Verdict {
 	verdict := &protocol.Verdict{Epoch: epoch, Outcome: protocol.Unverified}
 	unaccounted := l.ListUnresolvedViews(epoch)
-	var reasonCounts [protocol.ReasonLogWithheld + 1]int
+	var reasonCounts [protocol.ReasonWriteWithheld + 1]int
+	lastReason := protocol.ReasonWriteWithheld
+	if !l.HasRulesVersion(4) {
+		lastReason = protocol.ReasonLogWithheld
+	}
 	for _, slot := range overdue {
-		reasonCounts[slot.Overdue.Reason]++
+		reasonCounts[min(slot.Overdue.Reason, lastReason)]++
 		if slot.Overdue.Unaccounted != nil {
 			unaccounted = append(unaccounted, *slot.Overdue.Unaccounted)
 		}
 	}
 	verdict.Reason = protocol.Reason(slices.Index(reasonCounts[:], slices.Max(reasonCounts[:])))
+	if verdict.Reason == protocol.ReasonWriteWithheld {
+		return verdict
+	}
 	for _, checkpoint := range unaccounted {
 		if len(verdict.Unaccounted) < protocol.MaxVerdictUnaccounted && !slices.Contains(verdict.Unaccounted, checkpoint) {
 			verdict.Unaccounted = append(verdict.Unaccounted, checkpoint)

@@ -98,7 +98,7 @@ func buildVerdictFileVectors() (vectors []vector) {
 	proofs := protocoltest.ProveRecords(genesisFiles[0], append(records,
 		protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Consistent, Bundles: bundles, Audited: log.Checkpoint().TreeHead}},
 		protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Consistent}},
-		protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonLogWithheld}},
+		protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Unverified, Reason: protocol.ReasonWriteWithheld}},
 		protocol.Record{Log: log.ID, Verdict: &protocol.Verdict{Outcome: protocol.Unverified, Reason: 2, Unaccounted: []protocol.Checkpoint{log.Checkpoint()}}},
 		protocol.Record{Log: log.ID, Progress: &protocol.Progress{}},
 		protocol.Record{Log: protocol.Hash{1}, Conviction: records[0].Conviction},

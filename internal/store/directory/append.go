@@ -63,14 +63,19 @@ func (s *Store) newAppender(current *dataset, entryCount int, commit Commit) (*a
 // getNextIndex returns the log index of the next staged entry.
 func (a *appender) getNextIndex() uint64 { return a.next.Head.Size + uint64(len(a.entries)) }
 
-// checkWrite applies the transition rule after the staged entries, and updates prepared.leaf to their result.
-func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) error {
+// updateLeaf sets prepared.leaf to the result of the staged entries.
+func (a *appender) updateLeaf(prepared *preparedWrite) {
 	if position, found := a.latest[prepared.leaf.KeyHash]; found {
 		prepared.leaf = a.entries[position].leaf
 	}
+}
+
+// checkWrite calls updateLeaf and applies the transition rule.
+func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) error {
+	a.updateLeaf(prepared)
 	name := getPublisherName(write.Key)
 	registration, found := a.registrations[name]
-	if !found && prepared.isAuthorized && write.Version == prepared.leaf.Version+1 && write.CanReplace(prepared.leaf.RecordHash) && a.log == a.initialLog {
+	if !found && prepared.isAuthorized && !write.IsForced && write.Version == prepared.leaf.Version+1 && write.CanReplace(prepared.leaf.RecordHash) && a.log == a.initialLog {
 		return nil
 	} else if !found {
 		registration = a.current.registry.current[name]

@@ -22,7 +22,7 @@ func (d *dataset) findVersionAt(version uint64, position links, size uint64) (ui
 		} else if entry.Write == nil {
 			return 0, links{}, corruptf("entry %d is a tick; expected a write", link-1)
 		}
-		version, position = entry.Write.Version-1, stored.previous
+		version, position = entry.Write.GetPreviousVersion(), stored.previous
 	}
 	return version, position, nil
 }

@@ -79,7 +79,7 @@ func (s *state) makePrunedError(index uint64) error {
 // LatestVersion makes FindWrite return a key's current record.
 const LatestVersion = 0
 
-// FindWrite returns the entry that wrote version of key. It returns
+// FindWrite returns the entry that wrote or skipped version of key. It returns
 // CodeNotFound if the key has not reached that version, and CodePruned if the
 // entry is not retained or is more than about 60,000 versions old.
 func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, error) {
@@ -106,26 +106,28 @@ func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, er
 
 // followLinks walks back to version from position, which holds the links of key at positionVersion.
 func (d *dataset) followLinks(key string, version uint64, position links, positionVersion uint64) (protocol.IndexedEntry, error) {
-	isReachable := (positionVersion-version)/skipInterval+skipInterval < maxChainSteps
-	for isReachable {
-		link := position.entry
-		if skipVersion := positionVersion / skipInterval * skipInterval; skipVersion >= version {
-			link, positionVersion = position.skip, skipVersion
+	firstIndex := d.state.Load().FirstIndex
+	for range maxChainSteps {
+		link, usesSkip := position.entry, position.skip > firstIndex && positionVersion/skipInterval*skipInterval >= version
+		if usesSkip {
+			link = position.skip
 		}
-		if link <= d.state.Load().FirstIndex {
+		if link <= firstIndex {
 			break
 		}
 		entry, stored, err := d.readEntry(link - 1)
-		if err != nil {
+		switch write := entry.Write; {
+		case err != nil:
 			return protocol.IndexedEntry{}, err
-		}
-		if entry.Write == nil || entry.Write.Key != key || entry.Write.Version != positionVersion {
-			return protocol.IndexedEntry{}, corruptf("entry %d is not version %d of key %q", link-1, positionVersion, key)
-		}
-		if positionVersion == version {
+		case write == nil || write.Key != key || write.Version > positionVersion || (!usesSkip && write.Version != positionVersion):
+			return protocol.IndexedEntry{}, corruptf("entry %d does not lead to version %d of key %q", link-1, positionVersion, key)
+		case write.HoldsVersion(version):
 			return protocol.IndexedEntry{Index: link - 1, Entry: entry}, nil
+		case write.Version > version:
+			position, positionVersion = stored.previous, write.GetPreviousVersion()
+		default: // A forced deletion has skipped the multiple of skipInterval. Every later link leads to the same entry.
+			firstIndex = link
 		}
-		position, positionVersion = stored.previous, positionVersion-1
 	}
 	return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
 }

@@ -219,7 +219,7 @@ func (v *linkVerifier) addWrite(write *protocol.Write) trie.Leaf {
 func (v *linkVerifier) checkWrite(write *protocol.Write, findLeaf func(protocol.Hash) *trie.Leaf) error {
 	previous := *findLeaf(protocol.HashKey(write.Key))
 	if previous.Version == 0 && previous.RecordHash != (protocol.Hash{}) { // It is only known that the key exists.
-		previous.Version = max(write.Version, 2) - 1
+		previous.Version = max(write.GetPreviousVersion(), 1)
 	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
 	log := v.log.Activate(v.registrations[findLeaf(activationKeyHash).RecordHash])

@@ -245,6 +245,7 @@ func (v *batchVerifier) applyWrite(log *protocol.Log, next *proposedWrite, ignor
 	if record := v.records[protocol.HashKey(registrationKey)]; record != nil {
 		registration = &record.write
 	}
+	write.SetReplacedVersion(previous.Version)
 	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckWrite(write, previous.Version, previous.RecordHash, registration) != nil ||
 		(!ignoresQuota && v.usage.checkQuota(write, next.value, &previous) != nil) {
 		return false

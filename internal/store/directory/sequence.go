@@ -116,6 +116,11 @@ func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *prep
 	if prepared.reference != nil {
 		value.length, prepared.valueErr = prepared.reference.ValueBytes, checkReference(prepared.reference, a.getNextIndex())
 	}
+	if record.Write.IsForced {
+		a.updateLeaf(prepared)
+		record.Write.SetReplacedVersion(prepared.leaf.Version)
+		prepared.recordHash = record.Write.Hash()
+	}
 	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
 	if refusal == nil && !batch.IgnoresQuota {
 		refusal = a.next.checkQuota(&record.Write, value, &prepared.leaf)

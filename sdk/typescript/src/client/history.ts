@@ -4,7 +4,7 @@ import { check, isFulfilled } from "../protocol/check.js";
 import { decode, encode, struct, uint } from "../protocol/codec.js";
 import { ProvenRanges, type TreeHead } from "../protocol/merkle.js";
 import { ProofRequest, ProofResponse } from "../protocol/record.js";
-import { describeVersion, Entry, hashEntry, Key } from "../protocol/write.js";
+import { describeVersion, Entry, hashEntry, holdsVersion, Key } from "../protocol/write.js";
 import { getHttpStatus } from "../routing/status-error.js";
 import type { Network } from "./network.js";
 import type { Holder } from "./outbox/history.js";
@@ -30,7 +30,7 @@ export class History {
       const { index, entry } = decode(HolderResponse, response);
       const receipt = { log, head, index, leafHash: hashEntry(entry) };
       check(
-        entry.write?.key === key && entry.write.version === version && (await this.hasEntry(scope, head, receipt)),
+        entry.write?.key === key && holdsVersion(entry.write, version) && (await this.hasEntry(scope, head, receipt)),
         `entry ${index} does not hold ${describeVersion({ key, version })}`,
       );
       return { write: entry.write, receipt };

@@ -7,7 +7,7 @@ import { isSameHead, ProvenRanges, RangeProof } from "./merkle.js";
 import { getObservedRecord, Observation, verifyObservation } from "./observation.js";
 import { deriveNonce } from "./receipt.js";
 import { computeRootAfter, StateProof, verifyStateProof } from "./trie.js";
-import { ACTIVATION_KEY, hasFormat2, Entry, findKeyProblem, getRegistrationKey, hashWrite, type Write } from "./write.js";
+import { ACTIVATION_KEY, Entry, findKeyProblem, followsVersion, getRegistrationKey, hasFormat2, hashWrite, type Write } from "./write.js";
 
 const EntryBytes = hexBytes(2048);
 
@@ -122,7 +122,7 @@ async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEn
     (isActivation || !findKeyProblem(write.key)) &&
     (!write.predecessor || write.predecessor === (proofs.key.record && hashWrite(proofs.key.record))) &&
     log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined) &&
-    write.version === (proofs.key.record?.version ?? 0) + 1 &&
+    followsVersion(write, proofs.key.record?.version ?? 0) &&
     (await log.isSigned(write));
   return isValid ? computeRootAfter(proofs.key, write) : undefined;
 }

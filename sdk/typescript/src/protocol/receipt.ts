@@ -6,7 +6,7 @@ import { Checkpoint, type Log, OptionalEndorsement } from "./log.js";
 import { BatchPath, buildBatchPath, type Frontier, narrowProof, ProvenRanges, RangeProof } from "./merkle.js";
 import { MAX_READ_KEYS, type Observation, type ReadWitness, verifyReadWitness } from "./observation.js";
 import { restoreSharedNodes, StateProof, verifyStateProof } from "./trie.js";
-import { describeVersion, Entry, hashEntry, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value, Write } from "./write.js";
+import { describeVersion, Entry, hashEntry, holdsVersion, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, Value, Write } from "./write.js";
 
 /** Limits of one request or response. */
 export const MAX_VIEWS = 16;
@@ -176,7 +176,7 @@ export async function verifyWrite(log: Log, views: View[], request: WriteRequest
     if (!holder) continue;
     const { key, version } = getElement(request.writes, index).write;
     check(
-      holder.entry.write?.key === key && holder.entry.write.version === version,
+      holder.entry.write?.key === key && holdsVersion(holder.entry.write, version),
       `receipt does not hold ${describeVersion({ key, version })}`,
     );
     proven.checkLeaf(holder.index, hashEntry(holder.entry));

@@ -1,4 +1,18 @@
-import { bool, conditional, enumeration, hash, type Infer, list, merge, publicKey, struct, uint, union, versioned } from "./codec.js";
+import {
+  bool,
+  type Codec,
+  conditional,
+  enumeration,
+  hash,
+  type Infer,
+  list,
+  merge,
+  publicKey,
+  struct,
+  uint,
+  union,
+  versioned,
+} from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
 import { Evidence } from "./evidence.js";
 import { RecordProof } from "./finality.js";
@@ -14,8 +28,7 @@ export const BundleSummary = struct({ epoch: uint, attestations: TreeHead, opera
 /** A bundle that a verdict covers. */
 export const PostedBundle = merge(struct({ aggregator: publicKey }), BundleSummary);
 
-/** The one result of an epoch. */
-export const Verdict = struct({
+const EncodedVerdict = struct({
   epoch: uint,
   outcome: enumeration(["consistent", "convicted", "unverified"]),
   bundles: list(PostedBundle, 320),
@@ -26,7 +39,18 @@ export const Verdict = struct({
   ledgerWrites: uint,
   contractHashCount: uint,
 });
-export type Verdict = Infer<typeof Verdict>;
+
+/** The one result of an epoch. The reason `write_withheld` is encoded as `log_withheld` without an unaccounted checkpoint. */
+export type Verdict = Omit<Infer<typeof EncodedVerdict>, "reason"> & { reason: Infer<typeof Reason> | "write_withheld" | undefined };
+export const Verdict: Codec<Verdict> = {
+  write(writer, verdict) {
+    EncodedVerdict.write(writer, { ...verdict, reason: verdict.reason === "write_withheld" ? "log_withheld" : verdict.reason });
+  },
+  read(reader) {
+    const verdict = EncodedVerdict.read(reader);
+    return verdict.reason === "log_withheld" && !verdict.unaccounted?.length ? { ...verdict, reason: "write_withheld" } : verdict;
+  },
+};
 
 /** Evidence that the contract accepted. `number` counts the convictions of the log from 0. */
 export const Conviction = struct({ number: uint, descriptor: LogDescriptor, evidence: Evidence });

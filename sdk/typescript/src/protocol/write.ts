@@ -59,12 +59,16 @@ export function checkPredecessor(predecessor: Hex, binding: Binding | undefined)
 const TOMBSTONE_FLAG = 1;
 const BINDING_FLAG = 2;
 const PREDECESSOR_FLAG = 4;
-const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | PREDECESSOR_FLAG);
+const FORCED_FLAG = 8;
+const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | FORCED_FLAG);
 
 /** The flags of a write, and the fields that depend on them. */
-const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; valueHash: Hex }> = {
-  write(writer, { tombstone, binding, predecessor, valueHash }) {
-    WriteFlags.write(writer, (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0) | (predecessor ? PREDECESSOR_FLAG : 0));
+const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; forced?: true; valueHash: Hex }> = {
+  write(writer, { tombstone, binding, predecessor, forced, valueHash }) {
+    WriteFlags.write(
+      writer,
+      (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0) | (predecessor ? PREDECESSOR_FLAG : 0) | (forced ? FORCED_FLAG : 0),
+    );
     if (binding) Binding.write(writer, binding);
     if (predecessor) hash.write(writer, predecessor);
     if (!tombstone) hash.write(writer, valueHash);
@@ -74,7 +78,12 @@ const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?
     const tombstone = (flags & TOMBSTONE_FLAG) > 0;
     const bound = flags & BINDING_FLAG ? { binding: Binding.read(reader) } : {};
     const chained = flags & PREDECESSOR_FLAG ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
-    return { tombstone, ...bound, ...chained, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
+    const forced = flags & FORCED_FLAG ? { forced: true as const } : {};
+    check(
+      !forced.forced || (tombstone && hasFormat2(bound.binding)),
+      `forced write has flags ${flags}; expected a tombstone of entry format 2`,
+    );
+    return { tombstone, ...bound, ...chained, ...forced, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
   },
 };
 
@@ -85,9 +94,40 @@ export const UnsignedWrite = merge(
 );
 export type UnsignedWrite = Infer<typeof UnsignedWrite>;
 
-/** A signed change to one key. A key's latest write is its record. */
-export const Write = merge(UnsignedWrite, struct({ signature }));
+const SignedWrite = merge(UnsignedWrite, struct({ signature }));
+
+/** A signed change to one key. A key's latest write is its record. The server sets `replacedVersion` in a forced deletion. */
+export const Write: Codec<Infer<typeof SignedWrite> & { replacedVersion?: number }> = {
+  write(writer, write) {
+    SignedWrite.write(writer, write);
+    if (write.forced) uint.write(writer, write.replacedVersion ?? 0);
+  },
+  read(reader) {
+    const write = SignedWrite.read(reader);
+    const replacedVersion = write.forced && uint.read(reader);
+    return replacedVersion ? { ...write, replacedVersion } : write;
+  },
+};
 export type Write = Infer<typeof Write>;
+
+/** Bounds the difference between the version of a forced deletion and that of the record that it replaces. */
+export const MAX_FORCED_SKIP = 2 ** 20;
+
+/** Returns the version of the record that `write` has replaced. */
+export function getPreviousVersion(write: Write): number {
+  return write.forced ? (write.replacedVersion ?? 0) : write.version - 1;
+}
+
+/** Reports whether the entry of `write` has taken or skipped `version`, so that no other write of the log has it. */
+export function holdsVersion(write: Write, version: number): boolean {
+  return version === write.version || (getPreviousVersion(write) < version && version < write.version);
+}
+
+/** Reports whether the versions of `write` let it replace a record of `currentVersion`. */
+export function followsVersion(write: Write, currentVersion: number): boolean {
+  const canSkip = currentVersion > 0 && currentVersion < write.version && write.version - currentVersion <= MAX_FORCED_SKIP;
+  return getPreviousVersion(write) === currentVersion && (!write.forced || canSkip);
+}
 
 /** One leaf of the log: a write, or a tick if `write` is undefined. */
 export const Entry = versioned(
