@@ -135,11 +135,14 @@ func (g *Generator) sleepUntil(ctx context.Context, end history.Time, onWake fun
 	return ctx.Err() == nil
 }
 
-func (t *traffic) getOperationContext() context.Context {
-	if t.hasServerCheated.Load() {
-		return client.WithConfirmation(t.callCtx, t.getPolicyAfterCheat())
+// runOperation applies the policy after a cheat. It repeats an operation that the first cheat made fail under ConfirmationRequire.
+func (t *traffic) runOperation(operation func(context.Context) error) error {
+	if !t.hasServerCheated.Load() {
+		if err := operation(t.callCtx); err == nil || !t.hasServerCheated.Load() || t.GetPolicy() != client.ConfirmationRequire {
+			return err
+		}
 	}
-	return t.callCtx
+	return operation(client.WithConfirmation(t.callCtx, t.getPolicyAfterCheat()))
 }
 
 // offer submits operation, or counts it as shed.
@@ -172,8 +175,10 @@ func (t *traffic) sendWrites(ctx context.Context) {
 			if !write.isDelete {
 				mutation.Value = generateBytes(write.valueSeed, write.valueSize)
 			}
-			_, err := t.getPublisher(write.keyIndex).write(t.getOperationContext(), mutation, t.start+write.at)
-			t.counters.countResult(err)
+			t.counters.countResult(t.runOperation(func(ctx context.Context) error {
+				_, err := t.getPublisher(write.keyIndex).write(ctx, mutation, t.start+write.at)
+				return err
+			}))
 		})
 	}
 }
@@ -207,7 +212,11 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 }
 
 func (t *traffic) performRead(reader *Client, read scheduledRead) {
-	item, err := reader.read(t.getOperationContext(), t.keys.formatKey(read.keyIndex), t.start+read.at)
+	var item client.Item
+	err := t.runOperation(func(ctx context.Context) (err error) {
+		item, err = reader.read(ctx, t.keys.formatKey(read.keyIndex), t.start+read.at)
+		return err
+	})
 	t.counters.readLatencies.add(t.recorder.Now() - t.start - read.at)
 	t.counters.proofBytes.Add(uint64(item.ProofByteCount))
 	t.counters.countResult(err)

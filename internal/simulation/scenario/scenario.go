@@ -212,7 +212,7 @@ func NewDefault() *Scenario {
 		Servers:     Servers{Voters: 3},
 		Aggregators: Aggregators{Count: 4, Groups: 1},
 		Keys:        Keys{Zipf: 0.99, ValueBytes: []ValueSize{{Size: 256, Weight: 1}}},
-		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose, Connections: ConnectionsShared, Confirmation: client.ConfirmationWait},
+		Readers:     Readers{OnlineFraction: 1, SessionDuration: 30 * time.Second, Attest: AttestOnClose, Connections: ConnectionsShared, Confirmation: client.ConfirmationRequire},
 	}
 }
 
