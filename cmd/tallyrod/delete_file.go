@@ -54,7 +54,9 @@ type bulkDeletion struct {
 	State        client.WriteState `json:"state"`
 
 	allowsMissing bool
-	keyCount      int
+	// signer, unless it is zero, keeps the records that another key has written.
+	signer   protocol.PublicKey
+	keyCount int
 	// earlierWrites has each key's last write in the outbox at the start that has not failed.
 	earlierWrites map[string]client.WriteStatus
 	// mayHaveLostPuts says that a put which a migration lost could create any key.
@@ -79,18 +81,23 @@ func runBulkDeletion(command *cobra.Command, flags *writeFlags, path string, all
 	if err != nil {
 		return newUsageError("nothing was deleted: %s: %w", path, err)
 	}
-	deletion := &bulkDeletion{State: client.WriteReceipted, allowsMissing: allowsMissing}
-	err = flags.runSession(command, func(ctx context.Context, c *client.Client) error { return deletion.deleteKeys(ctx, c, keys) })
+	return (&bulkDeletion{allowsMissing: allowsMissing}).run(command, flags, keys)
+}
+
+// run deletes keys, waits for the state in --wait and prints the result.
+func (d *bulkDeletion) run(command *cobra.Command, flags *writeFlags, keys []string) error {
+	d.State = client.WriteReceipted
+	err := flags.runSession(command, func(ctx context.Context, c *client.Client) error { return d.deleteKeys(ctx, c, keys) })
 	if err == nil && flags.wait != string(client.WriteReceipted) {
 		printProgress(command, "receipted; waiting for a final commitment")
-		deletion.State, err = client.WriteSaved, flags.waitUntilSaved(command, slices.Collect(maps.Values(deletion.lastWrites)))
+		d.State, err = client.WriteSaved, flags.waitUntilSaved(command, slices.Collect(maps.Values(d.lastWrites)))
 	}
 	if err != nil {
-		return fmt.Errorf("%w\n%d of %d deletions are receipted; run the command again to resume", err, deletion.DeletedCount, len(keys))
+		return fmt.Errorf("%w\n%d of %d deletions are receipted; run the command again to resume", err, d.DeletedCount, len(keys))
 	}
-	missing := deletion.MissingKeys
+	missing := d.MissingKeys
 	slices.Sort(missing)
-	err = printResult(command, deletion, fmt.Sprintf("%d keys deleted, %d of them by an earlier run: %s", deletion.DeletedCount, deletion.ResumedCount, deletion.State))
+	err = printResult(command, d, fmt.Sprintf("%d keys deleted, %d of them by an earlier run: %s", d.DeletedCount, d.ResumedCount, d.State))
 	if err == nil && len(missing) > 0 {
 		return fmt.Errorf("%w: %d keys never existed, so check their spelling; --json lists all: %q", client.ErrNotFound, len(missing), missing[:min(len(missing), maxListedMissingKeys)])
 	}
@@ -136,6 +143,7 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 			missingKeys = append(missingKeys, key)
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
+		case item.Confirmed && item.Found && !d.signer.IsZero() && item.Signer != d.signer:
 		default:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true})
 		}

@@ -25,7 +25,7 @@ Adding a publisher again with the same key changes nothing.`,
 		Example: "  tallyrod publisher add alice \"$PUBLIC_KEY\" --key-file owner.key",
 	}
 	rotate := &cobra.Command{Use: "rotate NAME PUBLIC_KEY", Short: "Replace a publisher's key; its records stay valid", Long: "Replace a publisher's key.\n\n" + revocationHelp, Args: cobra.ExactArgs(2)}
-	revoke := &cobra.Command{Use: "revoke NAME", Short: "Stop a publisher's writes; its records stay valid", Long: "Stop a publisher's writes.\n\n" + revocationHelp, Args: cobra.ExactArgs(1)}
+	revoke := &cobra.Command{Use: "revoke NAME", Short: "Stop a publisher's writes, and optionally delete its key's records", Long: revokeHelp + revocationHelp, Args: cobra.ExactArgs(1)}
 	command := newParentCommand("publisher", "Add, rotate or revoke a publisher, with the directory owner's key", add, rotate, revoke)
 	flags := addWriteFlags(command)
 
@@ -46,12 +46,7 @@ Adding a publisher again with the same key changes nothing.`,
 		flags.isRevocation = true
 		return setPublisherKey(command, flags, arguments, (*client.Client).RotatePublisher)
 	}
-	revoke.RunE = func(command *cobra.Command, arguments []string) error {
-		flags.isRevocation = true
-		return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-			return newWriteResults(c.RevokePublisher(ctx, arguments[0]))
-		})
-	}
+	addRevokeAction(revoke, flags)
 	return command
 }
 

@@ -1,0 +1,58 @@
+package main
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/client"
+)
+
+func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	expectOutput := func(arguments string, expectedLines ...string) {
+		t.Helper()
+		if output := c.runCommand(arguments); strings.Join(strings.Fields(output), " ") != strings.Join(expectedLines, " ") {
+			t.Fatalf("tallyrod %s printed %q; expected %q", arguments, output, expectedLines)
+		}
+	}
+	var stolen struct {
+		PublicKey string `json:"public_key"`
+	}
+	c.expectNoError(json.Unmarshal([]byte(c.runCommand("keygen stolen.key --json")), &stolen))
+	c.runWithCode(0, "value", "put demo/earlier")
+	c.runWithCode(0, "value", "put demo/removed")
+	c.runWithCode(0, "value", "put demo/owned --config owner.yaml")
+	c.runWithCode(0, "value", "put demo2/other --config owner.yaml")
+	c.runCommand("publisher rotate demo " + stolen.PublicKey + " --config owner.yaml --wait receipted")
+	c.runWithCode(0, "forged", "put demo/b --key-file stolen.key")
+	c.runWithCode(0, "forged", "put demo/a --key-file stolen.key")
+	c.runCommand("delete demo/removed --key-file stolen.key")
+
+	var item, listed client.Item
+	c.expectNoError(json.Unmarshal([]byte(c.runCommand("get demo/a --json")), &item))
+	c.expectNoError(json.Unmarshal([]byte(c.runCommand("list demo/a --json")), &listed))
+	for _, record := range []client.Item{item, listed} {
+		if record.Signer.String() != stolen.PublicKey || record.RegistrationVersion != 2 || record.Version != 1 || record.ValueHash != item.ValueHash {
+			t.Fatalf("record is %+v; expected version 1 by %s under registration 2", record, stolen.PublicKey)
+		}
+	}
+	const revoke = "publisher revoke demo --config owner.yaml --delete-records"
+	c.runWithCode(exitUsage, "", "publisher revoke demo --config owner.yaml --dry-run")
+	c.runWithCode(exitFailure, "", "publisher revoke misspelled --config owner.yaml --delete-records")
+	expectOutput(revoke+" --dry-run", "demo/a", "demo/b")
+	expectOutput("list demo/", "demo/a", "demo/b", "demo/earlier", "demo/owned")
+	c.runWithCode(0, "forged", "put demo/c --key-file stolen.key")
+
+	output, message := c.runWithCode(0, "", revoke)
+	c.expectContains(output, "3 keys deleted")
+	c.expectContains(message, "1 keys that the publisher's key has deleted stay deleted")
+	c.runWithCode(exitFailure, "forged", "put demo/d --key-file stolen.key")
+	expectOutput("list demo", "demo/earlier", "demo/owned", "demo2/other")
+
+	// No record names the revoked key any more, and the second run must not turn to the earlier key.
+	c.runWithCode(0, "restored", "put demo/removed --config owner.yaml --wait saved")
+	c.expectContains(c.runCommand(revoke), "0 keys deleted")
+	expectOutput("list demo/", "demo/earlier", "demo/owned", "demo/removed")
+}
