@@ -11,6 +11,7 @@ import { Attester } from "./attester.js";
 import { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Exchanger } from "./exchange.js";
+import { FallbackReader } from "./fallback.js";
 import { History } from "./history.js";
 import { Network } from "./network.js";
 import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, notifyListener, type WriteOptions } from "./options.js";
@@ -40,6 +41,7 @@ export class Client {
   readonly #confirmer: Confirmer;
   readonly #enforcer: PolicyEnforcer;
   readonly #exchanger: Exchanger;
+  readonly #fallback: FallbackReader | undefined;
   readonly #attester: Attester;
   readonly #outbox: OutboxStore;
   readonly #sender: Sender;
@@ -62,6 +64,7 @@ export class Client {
       () => void this.#outbox.loadChanges().catch((error: unknown) => reportError(context, error)),
     );
     this.#exchanger = new Exchanger(context, this.#confirmer, this.#enforcer, () => this.#attester.scheduleAttestation());
+    if (options.fallback === "aggregators") this.#fallback = new FallbackReader(context, this.#exchanger);
     this.#outbox = new OutboxStore(context);
     const sender = (this.#sender = new Sender(context, this.#exchanger, this.#outbox, new History(network)));
     this.#publisher = new Publisher(context, this.#exchanger, this.#outbox, sender);
@@ -74,6 +77,8 @@ export class Client {
       throw new TallyrodError("invalid", "genesis is not a result of parseGenesis");
     checkInteger("maxOutboxBytes", options.maxOutboxBytes ?? 1, 1);
     selectPolicy(options);
+    if (![undefined, "none", "aggregators"].includes(options.fallback))
+      throw new TallyrodError("invalid", `fallback is ${JSON.stringify(options.fallback)}; expected "none" or "aggregators"`);
     if (!options.store && typeof indexedDB === "undefined") {
       throw new TallyrodError("invalid", 'store is required without IndexedDB; in Node.js, use openClient from "@tallyrod/client/node"');
     }
@@ -111,7 +116,9 @@ export class Client {
    * requests, each with its own `head` and default timeout. A read of up to 64 keys is never split: it fails if their values are too large.
    */
   async getMany(queries: readonly (string | Query)[], options: CallOptions = {}): Promise<Item[]> {
-    const items = await readInParts(queries, (part) => this.#runCall(options, false, (call) => readItems(this.#exchanger, call, part)));
+    const items = await readInParts(queries, (part) =>
+      this.#runCall(options, false, (call) => this.#fallback?.read(call, part) ?? readItems(this.#exchanger, call, part)),
+    );
     for (const { key, version } of items) this.#publisher.observeVersion(key, version);
     return items;
   }

@@ -31,6 +31,11 @@ export interface ClientOptions {
   transport?: Transport | undefined;
   /** Default: "require", or "wait" with `continueAfterViolation`, because such a log is not confirmed. */
   confirmation?: ConfirmationPolicy | undefined;
+  /**
+   * With "aggregators", 2f + 1 of them answer reads while the provider is silent, unconfirmed or convicted, with the guarantee of
+   * a confirmed read. The default is "none", because that moves the provider's load to the auditors (journal/member-reads.md).
+   */
+  fallback?: "none" | "aggregators" | undefined;
   /** Keeps operations working on a log that is convicted, conflicting, retired or unverified. */
   continueAfterViolation?: boolean | undefined;
   /** Keeps the receipts of unconfirmed views for an aggregator whose log lacks one (default true). They name the keys that were read. */

@@ -3,6 +3,7 @@ import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
+import type { TreeHead } from "../protocol/merkle.js";
 import { MAX_READ_KEYS } from "../protocol/observation.js";
 import {
   ANY_VERSION,
@@ -15,7 +16,7 @@ import {
   ReadResponse,
   verifyRead,
 } from "../protocol/receipt.js";
-import { type Entry, findKeyProblem, hashEntry } from "../protocol/write.js";
+import { type Entry, findKeyProblem, hashEntry, type Write } from "../protocol/write.js";
 import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Exchange, Exchanger, ExchangeResult } from "./exchange.js";
 import type { Holder } from "./outbox/history.js";
@@ -39,14 +40,14 @@ export interface ReadRecords {
 }
 
 /** Returns `queries` without their known versions if `log` is a successor, which may have given a lost write's version to another. */
-function clearAmbiguousVersions(log: Log, queries: KeyQuery[]): KeyQuery[] {
+export function clearAmbiguousVersions(log: Log, queries: KeyQuery[]): KeyQuery[] {
   return queries.map((query) =>
     log.descriptor.generation > 0 && query.knownVersion < ANY_VERSION ? { ...query, knownVersion: 0 } : query,
   );
 }
 
 /** Makes one verified read. */
-function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?: ReadHooks): Promise<ExchangeResult<ReadResponse>> {
+export function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?: ReadHooks): Promise<ExchangeResult<ReadResponse>> {
   return exchanger.run(call, ReadResponse, (views, log) => {
     const request = {
       nonce: deriveNonce(generateRandomHex(32), views.at(-1)?.checkpoint),
@@ -87,9 +88,12 @@ export function buildReceipt(log: Log, { size, root }: Checkpoint, index: number
 export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQuery[]): Promise<Item[]> {
   const { response, isConfirmed, log } = await readKeys(exchanger, call, queries, {
     onValid: (valid, session) =>
-      queries.forEach((query, index) => logOperation(session, { ...buildItem(query, valid, index), isWrite: false })),
+      queries.forEach((query, index) => logOperation(session, { ...buildProviderItem(query, valid, index), isWrite: false })),
   });
-  return clearAmbiguousVersions(log, queries).map((query, index) => ({ ...buildItem(query, response, index), confirmed: isConfirmed }));
+  return clearAmbiguousVersions(log, queries).map((query, index) => ({
+    ...buildProviderItem(query, response, index),
+    confirmed: isConfirmed,
+  }));
 }
 
 /** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */
@@ -114,17 +118,29 @@ export async function readInParts(queries: readonly (string | Query)[], readPart
   return items;
 }
 
-function buildItem({ key, knownVersion }: KeyQuery, { checkpoint, results }: ReadResponse, index: number): Omit<Item, "confirmed"> {
-  const { state, value } = getElement(results, index);
-  const found = state.record?.tombstone === false;
-  const unchanged = state.record?.version === knownVersion;
+/** Reports whether the answer to `query` has the value of `record`. */
+export function needsValue({ knownVersion }: KeyQuery, record: Write): boolean {
+  return !record.tombstone && record.version !== knownVersion && knownVersion < ANY_VERSION;
+}
+
+/** Returns the unconfirmed answer to `query`. */
+export function buildItem(query: KeyQuery, record: Write | undefined, value: Uint8Array | undefined, { size, root }: TreeHead): Item {
   return {
-    key,
-    found,
-    version: state.record?.version ?? 0,
-    unchanged,
-    value: found && !unchanged && knownVersion < ANY_VERSION ? value : undefined,
-    valueHash: state.record?.valueHash ?? ZERO_HASH,
-    head: { size: checkpoint.size, root: checkpoint.root },
+    key: query.key,
+    found: record?.tombstone === false,
+    version: record?.version ?? 0,
+    unchanged: record?.version === query.knownVersion,
+    value: record && needsValue(query, record) ? value : undefined,
+    valueHash: record?.valueHash ?? ZERO_HASH,
+    signer: record?.signer,
+    registrationVersion: record?.registrationVersion ?? 0,
+    head: { size, root },
+    confirmed: false,
+    fromAggregators: false,
   };
+}
+
+function buildProviderItem(query: KeyQuery, { checkpoint, results }: ReadResponse, index: number): Item {
+  const { state, value } = getElement(results, index);
+  return buildItem(query, state.record, value, checkpoint);
 }

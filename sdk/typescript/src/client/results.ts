@@ -24,6 +24,12 @@ export interface Item {
   value: Uint8Array | undefined;
   /** The SHA-256 of the value, and zeros unless `found`. */
   valueHash: Hex;
+  /** The key that wrote this version, also if it is a deletion. Undefined for a key that was never written. */
+  signer: Hex | undefined;
+  /** The version of the publisher's registration under which `signer` wrote, and 0 for the owner. */
+  registrationVersion: number;
+  /** Whether the aggregators have answered instead of the provider. `head` is then zero. */
+  fromAggregators: boolean;
   /** The log position of the read. */
   head: TreeHead;
   /** Whether 2f + 1 aggregators have cosigned the log that answered. Confirmed operations are linearizable, whatever the provider does. */
@@ -83,6 +89,13 @@ export class UnconfirmedError extends TallyrodError {
     options?: ErrorOptions,
   ) {
     super("unavailable", `the operation is not confirmed: ${detail}`, options);
+  }
+}
+
+/** Reports that the aggregators refuse a read, because they hold a deletion or a revocation that the provider has not applied. Its code is `unavailable`. */
+export class DeletionPendingError extends TallyrodError {
+  constructor(readonly key: string) {
+    super("unavailable", `a deletion of key ${JSON.stringify(key)}, or the revocation of its publisher, is pending`);
   }
 }
 

@@ -1,11 +1,12 @@
 import { EpochResponse, MAX_UPLOADED_RECEIPTS, ViewStatus } from "./attestation.js";
 import type { Hex } from "./bytes.js";
-import { check } from "./check.js";
+import { check, getElement } from "./check.js";
 import { bool, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
 import { type Endpoint, getQuorum, type LogConfiguration, MAX_GROUP_SIZE } from "./configuration.js";
 import { Evidence } from "./evidence.js";
 import { buildStatement, hashHex, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
+import { type MemberReadRequest, type MemberReadResponse, RecordClaim } from "./member-read.js";
 import {
   appendRange,
   BatchPath,
@@ -19,6 +20,7 @@ import {
 } from "./merkle.js";
 import { Observation } from "./observation.js";
 import { verifySignature } from "./signature.js";
+import { Key } from "./write.js";
 
 /** How long a node may hold a response while it waits for cosignatures. */
 export const MAX_CONFIRMATION_HOLD_MS = 250;
@@ -107,6 +109,20 @@ export class Cosigners {
   async verifyViewAnswer(view: TreeHead, member: number, { configurationSequence, status, signature }: ViewAnswer): Promise<void> {
     this.#checkSequence(configurationSequence);
     await this.#verifyStatement(member, signature, "view-answer", encode(TreeHead, view), encode(ViewStatus, status));
+  }
+
+  /** Checks that `member` has signed the claims of the response for the request. */
+  async verifyMemberRead(
+    { nonce, queries }: MemberReadRequest,
+    member: number,
+    { claims, signature, records }: MemberReadResponse,
+  ): Promise<void> {
+    check(
+      claims.length === queries.length && records.length === queries.length,
+      `member ${member} has not answered ${queries.length} keys`,
+    );
+    const parts = queries.flatMap(({ key }, index) => [encode(Key, key), encode(RecordClaim, getElement(claims, index))]);
+    await this.#verifyStatement(member, signature, "member-read", nonce, ...parts);
   }
 
   /** Returns the answers of a quorum of distinct members to the query with `nonce`. */

@@ -1,0 +1,90 @@
+import { runDetached, Scope } from "../concurrency/scope.js";
+import { shareCall } from "../concurrency/shared-call.js";
+import { hasCode, TallyrodError } from "../errors.js";
+import { describeError, getElement } from "../protocol/check.js";
+import { ANY_VERSION, type KeyQuery } from "../protocol/receipt.js";
+import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
+import type { Context } from "./context.js";
+import type { Exchanger } from "./exchange.js";
+import { readFromMembers } from "./member-read.js";
+import { type Call, selectPolicy } from "./policy.js";
+import { readItems, readKeys } from "./read.js";
+import { DeletionPendingError, type Item } from "./results.js";
+
+/** A read that has lasted this long starts a probe of the provider, and so does a read during an outage, at this interval. */
+const PROBE_DELAY_MS = 500;
+const PROBE_TIMEOUT_MS = 1000;
+const RETRY_INTERVAL_MS = 100;
+
+/** Reads from the aggregators while the provider fails. A probe reads a record without its value, so a long download is no outage. */
+export class FallbackReader {
+  /** Is canceled with the probe's error during an outage. */
+  #availability = new Scope();
+  #probedKey = "";
+  /** Selects among the configuration in force and the scheduled ones, since a status does not show which has taken over. */
+  #failureCount = 0;
+  readonly #probeProvider = shareCall(() => this.#runProbe(), PROBE_DELAY_MS);
+
+  constructor(
+    private readonly context: Context,
+    private readonly exchanger: Exchanger,
+  ) {}
+
+  /** Is {@link readItems} with the fallback. */
+  async read(call: Call, queries: KeyQuery[]): Promise<Item[]> {
+    const { network } = this.context;
+    const { scope } = call;
+    const startProbe = () => {
+      this.#probedKey = getElement(queries, 0).key;
+      void this.#probeProvider();
+    };
+    for (;;) {
+      let providerError: unknown;
+      try {
+        return await this.#readUntilOutage(call, queries, startProbe);
+      } catch (error) {
+        if (scope.signal.aborted || !(["unavailable", "violation", "rejected"] as const).some((code) => hasCode(error, code))) throw error;
+        providerError = error;
+      }
+      startProbe();
+      const configurations = network.listConfigurations(network.log.id);
+      const failureCount = this.#failureCount;
+      try {
+        return await readFromMembers(network, scope, getElement(configurations, failureCount % configurations.length), queries);
+      } catch (error) {
+        if (error instanceof DeletionPendingError || getHttpStatus(error) === TOO_LARGE_STATUS) throw error;
+        this.#failureCount = failureCount + 1;
+        await scope.sleep(RETRY_INTERVAL_MS).catch((reason: unknown) => {
+          if (!hasCode(reason, "unavailable")) throw reason;
+          const message = `${describeError(providerError)}; the fallback failed too: ${describeError(error)}`;
+          throw new TallyrodError("unavailable", message, { cause: providerError });
+        });
+      }
+    }
+  }
+
+  #readUntilOutage(call: Call, queries: KeyQuery[], startProbe: () => void): Promise<Item[]> {
+    const availability = this.#availability;
+    availability.signal.throwIfAborted();
+    return call.scope.run((scope) => {
+      const repeatProbes = async () => {
+        for (; ; startProbe()) await scope.sleep(PROBE_DELAY_MS);
+      };
+      runDetached(repeatProbes());
+      return availability.wait(readItems(this.exchanger, { ...call, scope }, queries));
+    });
+  }
+
+  async #runProbe(): Promise<void> {
+    const { network, options, scope: parent } = this.context;
+    const queries = [{ key: this.#probedKey, knownVersion: ANY_VERSION }];
+    try {
+      await parent.run((scope) => readKeys(this.exchanger, { scope, policy: selectPolicy(options), isWrite: false }, queries), {
+        timeoutMs: network.nodes.roundTrip.extendTimeout(PROBE_TIMEOUT_MS),
+      });
+      if (this.#availability.signal.aborted) this.#availability = new Scope();
+    } catch (error) {
+      this.#availability.cancel(new TallyrodError("unavailable", `the provider fails: ${describeError(error)}`, { cause: error }));
+    }
+  }
+}

@@ -1,0 +1,88 @@
+// Reads without the provider, against real aggregators.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Client, type Item, MemoryStore } from "../src/index.js";
+import { ZERO_HASH } from "../src/protocol/bytes.js";
+import { getElement } from "../src/protocol/check.js";
+import { decode, encode } from "../src/protocol/codec.js";
+import { findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
+import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
+import { Devnet, waitUntil } from "./devnet.js";
+
+const devnet = await Devnet.start();
+after(() => devnet.stop());
+
+const summarize = (item: Item) => [item.version, decodeValue(item.value), item.fromAggregators, item.confirmed];
+
+test("a quorum needs one record on one branch", () => {
+  const claim = (recordHash: string, size: number) => ({ kind: "current" as const, recordHash, anchor: { size, root: ZERO_HASH } });
+  const [confirmed, left, right, other] = [claim("01", 0), claim("01", 1), claim("01", 2), claim("02", 0)];
+  const isQuorum = (...members: MemberReadResponse["claims"]) =>
+    findReadQuorum(
+      members.map((one) => ({ claims: [one] })),
+      3,
+    ) !== undefined;
+  assert.ok(isQuorum(other, left, confirmed, left));
+  assert.ok(!isQuorum(left, left, right, right));
+  assert.ok(!isQuorum(confirmed, left, right));
+  assert.ok(!isQuorum(confirmed, confirmed, other));
+  assert.ok(!isQuorum(confirmed, confirmed, { ...confirmed, kind: "unavailable" }));
+});
+
+test("reads outlast a silent provider and one faulty aggregator, and name their signer", async (context) => {
+  const writer = await openTestClient(context, devnet, { confirmation: "require" });
+  const largeValue = "large".repeat(20_000);
+  await Promise.all([writer.put("demo/key", "value"), writer.put("demo/large", largeValue), writer.put("demo/empty", "")]);
+  const { servers, aggregatorGroups } = devnet.genesis.log;
+  let isSilent = true;
+  let faultyMembers = getElement(aggregatorGroups, 0).slice(0, 1);
+  const transport = interceptRequests(async (request, forward) => {
+    if (isSilent && servers.some(({ url }) => request.url.startsWith(url))) return waitForAbort(request);
+    if (!faultyMembers.some(({ url }) => request.url === `${url}/v1/member-read`)) return forward();
+    const response = decode(MemberReadResponse, await forward());
+    const claims = response.claims.map((claim) => ({ ...claim, recordHash: ZERO_HASH }));
+    return encode(MemberReadResponse, {
+      ...response,
+      claims,
+      records: response.records.map((sent) => ({ ...sent, value: Uint8Array.of(1) })),
+    });
+  });
+  const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+  const items = await reader.getMany(["demo/key", "demo/large", "demo/empty", "demo/absent"]);
+  const expected = [
+    [1, "value"],
+    [1, largeValue],
+    [1, ""],
+    [0, undefined],
+  ];
+  assert.deepEqual(
+    items.map(summarize),
+    expected.map((item) => [...item, true, true]),
+  );
+  const { publicKey } = await loadSigner(devnet, "demo");
+  for (const item of [getElement(items, 0), await writer.get("demo/key")])
+    assert.deepEqual([item.signer, item.registrationVersion], [publicKey, 1]);
+  assert.equal(items[3]?.signer, undefined);
+
+  faultyMembers = getElement(aggregatorGroups, 0);
+  await assert.rejects(reader.get("demo/key", { signal: AbortSignal.timeout(500) }), { code: "unavailable", message: /invalid signature/ });
+  [isSilent, faultyMembers] = [false, []];
+  await waitUntil("a read from the provider", async () => !(await reader.get("demo/key")).fromAggregators);
+});
+
+test("an unknown fallback is refused", async () => {
+  const options = { genesis: devnet.genesis, store: new MemoryStore(), fallback: "mirror" as "none" };
+  await assert.rejects(Client.open(options), { code: "invalid" });
+});
+
+test("reads outlast a conviction", async (context) => {
+  const endpointOverrides = {};
+  const victim = await openTestClient(context, devnet, { confirmation: "background", endpointOverrides });
+  await devnet.runCommand(["put", "demo/revoked", devnet.getPath("client.yaml"), "--wait", "saved"]);
+  await victim.get("demo/revoked");
+  Object.assign(endpointOverrides, await devnet.hideRevocation("demo/revoked"));
+  await victim.get("demo/revoked").catch(() => undefined);
+  await devnet.waitForVerdict("conviction-0");
+  const reader = await openTestClient(context, devnet, { confirmation: "require", fallback: "aggregators" });
+  assert.deepEqual(summarize(await reader.get("demo/revoked")), [2, undefined, true, true]);
+});
