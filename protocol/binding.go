@@ -57,9 +57,19 @@ func deriveNonce(statement []byte) uint64 {
 	return 1 + binary.BigEndian.Uint64(digest[:])>>(64-writeNonceBits)
 }
 
+// GenerateWriteNonce returns the WriteNonce of a new directory's first log, which has entry format 2.
+func GenerateWriteNonce() uint64 {
+	seed := GenerateHash()
+	return deriveNonce(seed[:]) + format2NonceFlag
+}
+
 // DeriveWriteNonce returns the WriteNonce of the successor of d. ledgerID distinguishes clusters that share a name and an owner.
-func (d *LogDescriptor) DeriveWriteNonce(ledgerID Hash, keepsConfirmedWrites bool) uint64 {
+// The successor has entry format 2 if d starts with it, or isUpgraded says that its initial state has an activation.
+func (d *LogDescriptor) DeriveWriteNonce(ledgerID Hash, keepsConfirmedWrites, isUpgraded bool) uint64 {
 	nonce := deriveNonce(Statement("write nonce", &ledgerID, Uint(d.Generation+1)))
+	if isUpgraded || d.StartsWithFormat2() {
+		nonce += format2NonceFlag
+	}
 	if keepsConfirmedWrites {
 		nonce += min(d.countKeptLogs()+1, maxKeptLogCount) << writeNonceBits
 	}

@@ -145,8 +145,8 @@ func (g *Genesis) Validate() error {
 		return fmt.Errorf("validators has %d entries; expected %d to %d", len(g.Validators), MinValidators, MaxValidators)
 	case g.Log.Sequence != 0 || g.Log.FirstEpoch != 0:
 		return fmt.Errorf("log.sequence is %d and log.first_epoch is %d; expected 0", g.Log.Sequence, g.Log.FirstEpoch)
-	case g.Log.Descriptor.WriteNonce != 0:
-		return fmt.Errorf("log.descriptor.write_nonce is %d; only a successor log has one", g.Log.Descriptor.WriteNonce)
+	case g.Log.Descriptor.WriteNonce != 0 && !g.Log.Descriptor.StartsWithFormat2():
+		return fmt.Errorf("log.descriptor.write_nonce is %d; expected none, or one of entry format 2", g.Log.Descriptor.WriteNonce)
 	}
 	if err := g.Ledger.Validate(); err != nil {
 		return err

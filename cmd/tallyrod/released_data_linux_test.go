@@ -19,6 +19,7 @@ func TestDataOfTheThirdReleaseOpens(t *testing.T) {
 		d.expectValue(key, value)
 		d.expectContains(d.runCommand("status "+key+" --version 1"), "version 1: saved")
 	}
+	checkFormatUpgrade(d)
 }
 
 // checkReleasedData opens a devnet with an edge, a client's state, a mirror, both kinds of export, a verdict file and an attestation file.

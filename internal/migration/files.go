@@ -38,7 +38,11 @@ func (m *migration) writeFiles(state *replayedState, previous protocol.LogDescri
 		FormatVersion: protocol.FormatVersion, Descriptor: m.successor.BuildLogConfiguration().Descriptor,
 		AuditedSize: state.base.Store.Size(), Saved: state.saved, WriteCounts: map[Outcome]int{},
 	}
-	summary.Descriptor.WriteNonce = previous.DeriveWriteNonce(m.successor.Genesis.ID(), m.keepsConfirmedWrites(state))
+	activation, err := state.ReadRecord(protocol.ActivationKey)
+	if err != nil {
+		return nil, err
+	}
+	summary.Descriptor.WriteNonce = previous.DeriveWriteNonce(m.successor.Genesis.ID(), m.keepsConfirmedWrites(state), activation != nil)
 	if summary.Descriptor.InitialStateRoot, err = state.ComputeRoot(); err != nil {
 		return nil, err
 	}

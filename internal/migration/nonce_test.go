@@ -5,21 +5,28 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// applyUpgrade returns log after its activation on the ledger of genesis.
+func applyUpgrade(log *protocol.Log, genesis *protocol.Genesis) *protocol.Log {
+	return log.Activate(log.NewActivation(genesis.ID()))
+}
+
 // checkNamesakes returns an error if generation of a cluster accepts a write of another cluster with its name and owner.
-func checkNamesakes(generation uint64) error {
+// An earlier release created both, and generation 0 of the second is upgraded.
+func checkNamesakes(generation uint64, isFirstUpgraded bool) error {
 	var logs []*protocol.Log
 	for index := range 2 {
 		genesis := protocoltest.NewGenesis(1)
 		genesis.StartTime = genesis.StartTime.AddDate(0, 0, index)
 		descriptor := genesis.Log.Descriptor
 		if descriptor.Generation = generation; generation > 0 {
-			descriptor.WriteNonce = (&protocol.LogDescriptor{Generation: generation - 1}).DeriveWriteNonce(genesis.ID(), true)
+			descriptor.WriteNonce = (&protocol.LogDescriptor{Generation: generation - 1}).DeriveWriteNonce(genesis.ID(), true, false)
 		}
-		logs = append(logs, protocol.NewLog(descriptor, nil))
+		if logs = append(logs, protocol.NewLog(descriptor, nil)); generation == 0 && (index == 1 || isFirstUpgraded) {
+			logs[index] = applyUpgrade(logs[index], genesis)
+		}
 	}
 	write := &protocol.Write{Key: "key", Version: 1, Tombstone: true}
 	if logs[0].SignWrite(write, protocoltest.NewKey("owner")); errors.Join(logs[1].VerifyWriteSignature(write), logs[1].CheckWrite(write, 0, protocol.Hash{}, nil)) == nil {
@@ -28,26 +35,37 @@ func checkNamesakes(generation uint64) error {
 	return nil
 }
 
-func TestMigrationSeparatesClustersWithOneName(t *testing.T) { expectNoError(t, checkNamesakes(1)) }
+func TestMigrationSeparatesClustersWithOneName(t *testing.T) { expectNoError(t, checkNamesakes(1, false)) }
 
-func TestClustersWithOneNameShareNoWrites(t *testing.T) { testutil.ExpectFailure(t, checkNamesakes(0)) }
+func TestClustersWithOneNameShareNoWrites(t *testing.T) {
+	expectNoError(t, errors.Join(checkNamesakes(0, false), checkNamesakes(0, true)))
+}
 
-// A successor that an earlier release prepared has no write nonce.
+// A successor that an earlier release prepared has no write nonce until it is upgraded.
 func TestSuccessorOfAnEarlierReleaseRefusesLostWrites(t *testing.T) {
-	descriptor, lost := protocoltest.NewGenesis(1).Log.Descriptor, &protocol.Write{Key: "key", Version: 3, ValueHash: protocol.HashBytes([]byte("revoked"))}
+	genesis := protocoltest.NewGenesis(1)
+	descriptor, lost := genesis.Log.Descriptor, &protocol.Write{Key: "key", Version: 3, ValueHash: protocol.HashBytes([]byte("revoked"))}
 	protocol.NewLog(descriptor, nil).SignWrite(lost, protocoltest.NewKey("owner"))
 	descriptor.Generation++
-	var err error
-	if successor := protocol.NewLog(descriptor, nil); errors.Join(successor.VerifyWriteSignature(lost), successor.CheckWrite(lost, 2, protocol.Hash{}, nil)) == nil {
-		err = errors.New("a write of the previous log is valid in the successor")
+	if successor := applyUpgrade(protocol.NewLog(descriptor, nil), genesis); errors.Join(successor.VerifyWriteSignature(lost), successor.CheckWrite(lost, 2, protocol.Hash{}, nil)) == nil {
+		t.Error("a write of the previous log is valid in the successor")
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestSuccessorInheritsTheEntryFormat(t *testing.T) {
+	var descriptor protocol.LogDescriptor
+	for generation, expected := range []bool{false, true, true} {
+		descriptor = protocol.LogDescriptor{Generation: descriptor.Generation + 1, WriteNonce: descriptor.DeriveWriteNonce(protocol.Hash{1}, true, generation == 1)}
+		if descriptor.StartsWithFormat2() != expected || !descriptor.KeepsConfirmedWrites(0) {
+			t.Errorf("generation %d has write nonce %#x; expected format 2 to be %t, and all confirmed writes", descriptor.Generation, descriptor.WriteNonce, expected)
+		}
+	}
 }
 
 func TestWriteNonceNamesTheLogsWhoseConfirmedWritesAreKept(t *testing.T) {
 	var descriptor protocol.LogDescriptor
 	for _, keepsConfirmedWrites := range []bool{true, false, true, true} {
-		descriptor = protocol.LogDescriptor{Generation: descriptor.Generation + 1, WriteNonce: descriptor.DeriveWriteNonce(protocol.Hash{1}, keepsConfirmedWrites)}
+		descriptor = protocol.LogDescriptor{Generation: descriptor.Generation + 1, WriteNonce: descriptor.DeriveWriteNonce(protocol.Hash{1}, keepsConfirmedWrites, false)}
 	}
 	for generation, expected := range []bool{false, false, true, true, false} {
 		if descriptor.KeepsConfirmedWrites(uint64(generation)) != expected {

@@ -155,6 +155,7 @@ func (d *Deployment) buildGenesis() (*protocol.Genesis, error) {
 		Validators:    d.listEndpoints(description.Validators),
 		Log:           d.BuildLogConfiguration(),
 	}
+	genesis.Log.Descriptor.WriteNonce = protocol.GenerateWriteNonce()
 	return genesis, genesis.Validate()
 }
 

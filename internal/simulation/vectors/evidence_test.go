@@ -1,6 +1,8 @@
 package vectors
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -107,7 +109,8 @@ func listEvidence() []namedEvidence {
 	for _, key := range []string{"acme/key", "acme/a", "acme/b", "acme/c", "acme/d"} {
 		evidence = append(evidence, namedEvidence{"valid write of " + key, buildWriteEvidence(log, log.NewWrite("acme", key, nil))})
 	}
-	return evidence
+	formatEvidence := listFormatEvidence()
+	return slices.Concat(evidence, formatEvidence[true], formatEvidence[false])
 }
 
 func buildEvidenceVectors() (vectors []vector) {
