@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -36,6 +37,7 @@ func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
 	for _, path := range append(paths, d.getPath("genesis.json")) {
 		genesis, err := os.ReadFile(path)
 		d.expectNoError(err)
+		genesis = regexp.MustCompile(`,\s*"write_nonce": \d+`).ReplaceAll(genesis, nil) // An earlier release wrote none.
 		d.expectNoError(os.WriteFile(path, regexp.MustCompile(`woodvale\.\w+`).ReplaceAll(genesis, []byte("woodvale")), 0o644))
 	}
 	for index := range 4 {
@@ -61,7 +63,11 @@ func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
 func TestLongRestoreChecksHeadOfExport(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
-	c := startOwnerCluster(t, 0)
+	d, _ := extractReleasedDevnet(t, "testdata/released-devnet.zip") // A new log has a write nonce, and needs no check.
+	cluster, err := devnet.Start(t.Context(), devnet.Options{Directory: d.path, Executable: "tallyrod"})
+	d.expectNoError(err)
+	t.Cleanup(cluster.Stop)
+	c := &ownerCluster{d, cluster}
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("value")})
 	c.runCommand("export backup.jsonl")
 	c.runCommand("export backup")
