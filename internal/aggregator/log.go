@@ -22,7 +22,8 @@ import (
 // replayedLog is an audit.Log in a directory.Store.
 type replayedLog struct {
 	*directory.Store
-	// sharedValues is nil without Config.ObjectStorage.
+	// bucket and sharedValues are nil without Config.ObjectStorage.
+	bucket       *objectstore.Bucket
 	sharedValues *objectstore.Values
 	follower     *follow.Follower
 	states       *stateObserver
@@ -56,6 +57,7 @@ func (a *aggregator) openLog(path string) (err error) {
 		if err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
+		log.bucket, options.HashArchive = bucket, bucket.NewHashArchive(a.ctx)
 		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			log.sharedValues = bucket.NewValues(a.ctx, local)
 			return log.sharedValues
@@ -66,6 +68,9 @@ func (a *aggregator) openLog(path string) (err error) {
 	}
 	a.log, log.states = log, newStateObserver(log.Store)
 	a.log.size.Store(log.Size())
+	if err := log.CheckHashArchive(); err != nil {
+		return node.ConfigError{Err: err}
+	}
 	if err := log.ImportSeparateValues(filepath.Join(path, separateValuesDirectoryName)); err != nil {
 		return err
 	}

@@ -63,8 +63,12 @@ func (a *aggregator) registerLogRoutes() {
 	server.Handle(protocol.RouteRecordsAt, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *protocol.RecordsAtRequest) (wire.Message, error) {
 		return buildPage(ctx, true, func() (wire.Message, error) { return a.log.AnswerRecordsAt(request) })
 	}))
-	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(_ context.Context, request *protocol.ProofRequest) (wire.Message, error) {
-		return a.log.AnswerProof(request, protocol.Checkpoint{})
+	server.Handle(protocol.RouteProof, maxQueryBytes, handleWire(maxProofCalls, func(ctx context.Context, request *protocol.ProofRequest) (response wire.Message, err error) {
+		err = a.log.RetryWithHashes(ctx, func() (err error) {
+			response, err = a.log.AnswerProof(request, protocol.Checkpoint{})
+			return err
+		})
+		return response, err
 	}))
 	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(ctx context.Context, request *protocol.HolderRequest) (wire.Message, error) {
 		holder, err := a.log.FindWrite(request.Key, request.Version)

@@ -51,7 +51,10 @@ func (a *aggregator) handleProgress(ctx context.Context, request *protocol.Progr
 	}
 	var proof protocol.RangeProof
 	if head, err := a.log.HeadAt(latest.saved.Size); err == nil && head == latest.saved {
-		if proof, err = protocol.ProveRanges(protocol.NormalizeCuts(head.Size, request.Positions...), a.log.ReadNode); err != nil {
+		if err = a.log.RetryWithHashes(context.WithoutCancel(ctx), func() (err error) {
+			proof, err = protocol.ProveRanges(protocol.NormalizeCuts(head.Size, request.Positions...), a.log.ReadNode)
+			return err
+		}); err != nil {
 			return nil, err
 		}
 	} else if len(request.Positions) > 0 && latest.saved.Size > 0 {

@@ -41,7 +41,11 @@ func ListMissingProofs(tip *contract.LogState, candidate *protocol.Commitment, l
 	}
 	var sizes []uint64
 	for _, view := range tip.ListUnresolvedViews(wire.MaxUint) {
-		if view.Size <= heads[len(heads)-1].Size {
+		if view.Size > heads[len(heads)-1].Size {
+			continue
+		}
+		// A view whose hashes are in object storage must not delay the commitment or the other views.
+		if _, err := protocol.ProveRanges([]uint64{view.Size}, readNode); !protocol.HasCode(err, protocol.CodeUnavailable) {
 			sizes = append(sizes, view.Size)
 		}
 	}

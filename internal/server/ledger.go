@@ -117,7 +117,7 @@ func (r *replica) setConfigurations(active []protocol.LogConfiguration, others .
 // post submits the commitment and the cross-checks that the tip lacks.
 func (l *ledgerFollower) post(ctx context.Context, view *ledgerView) error {
 	r, previousCount := l.replica, l.committer.SignedCount
-	transactions, err := l.committer.Reconcile(sequencing.Tip{State: view.tip, Height: view.tipHeight}, view.finalHeight, r.confirmer.getCheckpoint(), r.store.ReadNode)
+	transactions, err := l.committer.Reconcile(sequencing.Tip{State: view.tip, Height: view.tipHeight}, view.finalHeight, r.confirmer.getCheckpoint(), r.readAuditedNode)
 	if err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func (r *replica) admitRead(call *inbound.Call, takesConfirmation bool) {
 		return
 	}
 	read.keyCount = len(read.Request.Queries)
-	r.queueRead(read)
+	r.admitWithHashes(call, &read.Request.Views, func() { r.queueRead(read) })
 }
 
 func (r *replica) queueRead(read *readCall) {

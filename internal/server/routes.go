@@ -48,7 +48,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Handle(protocol.RouteServerState, 0, serveQuery(r, r.answerServerState))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
-	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, r.store, r.confirmer.getCheckpoint))
+	public.Mount(tiles.Prefix, tiles.NewHandler(r.log, tileStore{r.store}, r.confirmer.getCheckpoint))
 
 	r.sequencer.registerRoutes(peers)
 	r.registerValueRoutes(peers)
@@ -65,7 +65,11 @@ func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replic
 		if r.getAgreedHeadSize() == 0 {
 			return nil, errNoCheckpoint
 		}
-		response, err := answer(ctx, request)
+		var response Response
+		err := r.store.RetryWithHashes(ctx, func() (err error) {
+			response, err = answer(ctx, request)
+			return err
+		})
 		if r.ReportReadError(err); errors.Is(err, directory.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
 			err = protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 		}
@@ -148,11 +152,15 @@ func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest)
 	return r.store.AnswerProof(request, r.confirmer.getCheckpoint())
 }
 
-func (r *replica) proveUnderHead(_ context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error) {
+func (r *replica) proveUnderHead(ctx context.Context, head protocol.TreeHead, positions []uint64) (proof protocol.RangeProof, err error) {
 	if err := r.checkHead(head); err != nil {
 		return protocol.RangeProof{}, err
 	}
-	return protocol.ProveRanges(protocol.NormalizeCuts(head.Size, positions...), r.store.ReadNode)
+	err = r.store.RetryWithHashes(ctx, func() (err error) {
+		proof, err = protocol.ProveRanges(protocol.NormalizeCuts(head.Size, positions...), r.store.ReadNode)
+		return err
+	})
+	return proof, err
 }
 
 // checkHead returns an error unless head is a prefix of the log that is not empty.

@@ -210,6 +210,7 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
+		options.HashArchive = r.bucket.NewHashArchive(ctx)
 		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			r.values = r.bucket.NewValues(ctx, local)
 			r.values.RunIfMovable = r.runIfValueIsSaved
@@ -217,8 +218,12 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 		}
 	}
 	r.node.Logger.Info("verifying the stored records; requests are answered afterwards", "path", options.Path)
-	r.store, err = directory.Open(options)
-	return err
+	if r.store, err = directory.Open(options); err != nil {
+		return err
+	} else if err = r.store.CheckHashArchive(); err != nil {
+		return node.ConfigError{Err: err}
+	}
+	return nil
 }
 
 func (r *replica) openStorage(ctx context.Context, membership replication.Membership) (err error) {
@@ -250,7 +255,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	})
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
 		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks,
 	) {
 		group.Go(func() error { return task(ctx) })

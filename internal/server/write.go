@@ -57,7 +57,11 @@ func (r *replica) admitWrite(call *inbound.Call, takesConfirmation bool) {
 		call.Fail(err)
 		return
 	}
-	switch {
+	r.admitWithHashes(call, &write.request.Views, func() { r.queueWrite(write) })
+}
+
+func (r *replica) queueWrite(write *writeCall) {
+	switch call := write.call; {
 	case len(write.request.Writes) == 0:
 		call.Fail(protocol.Errorf(protocol.CodeInvalid, "write request has no write"))
 	case !r.reserveWrite(write):

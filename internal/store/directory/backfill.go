@@ -174,9 +174,10 @@ func (s *Store) AnswerHistory(request *HistoryRequest) (*HistoryPage, error) {
 	if len(page.entries) > 0 { // Another peer may retain some of the earlier ones.
 		page.begin = max(page.begin, page.FindPrunedEnd(request))
 	}
+	archivedGroups := map[uint64]tileHashes{}
 	for _, id := range (gap{page.begin, end}).listTiles() {
-		var bottomRow tileHashes
-		if _, err := s.database.get(current.logKeyspace.makeTileKey(id), &bottomRow); err != nil {
+		bottomRow, err := s.readStoredTile(current, id, archivedGroups)
+		if err != nil {
 			return nil, err
 		}
 		page.tiles = append(page.tiles, bottomRow)

@@ -51,7 +51,7 @@ const (
 	kindLateValue     = 'l' // key hash, version: lateValue
 	kindRotation      = 'p' // nothing: rotation
 	kindRecord        = 'r' // key hash: storedRecord
-	kindTile          = 't' // tile level, tile index: tileHashes
+	kindTile          = 't' // tile level, tile index: tileHashes; or archivedLevel, group: no hashes
 )
 
 func (k keyspace) getBounds() (begin, end []byte) { return []byte{byte(k)}, []byte{byte(k) + 1} }

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -67,13 +68,15 @@ type hashTree struct {
 	hasGaps atomic.Bool
 	recent  [tileLevelCount][recentTileCount]atomic.Pointer[tile]
 	cached  *lru.Cache[tileID, *tile]
+	// auditTiles are archived tiles that no client can evict.
+	auditTiles *lru.Cache[tileID, *tile]
 	// heads is a direct-mapped cache for HeadAt, because many clients attest to each checkpoint.
 	heads [cachedHeadCount]atomic.Pointer[protocol.TreeHead]
 }
 
 func newHashTree(database *database, keyspace keyspace, base protocol.Frontier) *hashTree {
 	cached, _ := lru.New[tileID, *tile](cachedTileCount) // The only error is a size below 1.
-	return &hashTree{database: database, keyspace: keyspace, base: base, cached: cached}
+	return &hashTree{database: database, keyspace: keyspace, base: base, cached: cached, auditTiles: newAuditTiles()}
 }
 
 func (t *hashTree) getRecentSlot(id tileID) *atomic.Pointer[tile] {
@@ -205,6 +208,9 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	if cached, found := t.cached.Get(id); found {
 		return cached, nil
 	}
+	if cached, found := t.auditTiles.Get(id); found {
+		return cached, nil
+	}
 	hadGaps := t.hasGaps.Load()
 	root, err := t.readNode(id.getRoot())
 	if err != nil {
@@ -216,6 +222,11 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 	found, err := t.database.get(t.keyspace.makeTileKey(id), &bottomRow)
 	if err != nil {
 		return nil, err
+	}
+	if !found {
+		if isArchived, err := t.isArchived(id); isArchived || err != nil {
+			return nil, cmp.Or[error](err, &archivedError{t, id, root})
+		}
 	}
 	if !found && id.index < t.base.Size>>id.getRoot().Level {
 		return nil, errHashesMissing
@@ -245,7 +256,7 @@ func readFrontier(size uint64, readNode protocol.NodeReader) (protocol.Frontier,
 }
 
 // ReadNode is a protocol.NodeReader. It returns CodeNotFound beyond the log's
-// size, and CodePruned for a node that a bootstrap skipped.
+// size, CodePruned for a node that a bootstrap skipped, and CodeUnavailable for one that StartHashLoad must load first.
 func (s *Store) ReadNode(node protocol.NodeID) (protocol.Hash, error) {
 	return s.current.Load().hashes.readNode(node)
 }

@@ -40,6 +40,8 @@ type Options struct {
 	CacheBytes int
 	// ShareBlobs, if set, is given the files under Path that hold values above MaxInlineValueBytes. The store uses its result instead.
 	ShareBlobs func(local values.BlobStore) values.SharedBlobStore
+	// HashArchive, if set, reads what ArchiveHashGroup has uploaded.
+	HashArchive HashArchive
 	// BeforeConversion, if set, runs before Open converts a store of the first release. Its error fails Open.
 	BeforeConversion func() error
 	// GetAgreedSize, if set, returns the log size from which the store keeps the replaced records for Snapshot.AttachBatches and AnswerRecordsAt.
@@ -84,10 +86,11 @@ type Store struct {
 	database *database
 	blobs    values.BlobStore
 	// files is the local part of blobs.
-	files     *values.Files
-	inventory *values.Inventory
-	current   atomic.Pointer[dataset]
-	pins      pinSet
+	files      *values.Files
+	inventory  *values.Inventory
+	current    atomic.Pointer[dataset]
+	pins       pinSet
+	tileLoader tileLoader
 
 	// writerMutex serializes changes and guards the fields up to stateMutex.
 	writerMutex sync.Mutex

@@ -120,14 +120,21 @@ func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registere
 type object struct {
 	name     string
 	maxBytes int64
-	check    func(content []byte) error
+	// isRange selects the maxBytes bytes from offset on.
+	isRange bool
+	offset  int64
+	check   func(content []byte) error
 }
 
 // download returns the checked content of target, or an error that matches errMissing if it is absent.
 func (b *Bucket) download(ctx context.Context, target object) ([]byte, error) {
 	ctx, progress := watchProgress(ctx)
 	defer progress.stop()
-	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, target.name), minio.GetObjectOptions{})
+	var options minio.GetObjectOptions
+	if target.isRange {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", target.offset, target.offset+target.maxBytes-1))
+	}
+	body, _, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, path.Join(b.prefix, target.name), options)
 	// The library reports NoSuchKey for any 404 without an S3 error document, such as a proxy's.
 	if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey && response.XMLName.Local == "" {
 		return nil, errors.New("the endpoint answered 404 without an S3 error document")
