@@ -53,6 +53,7 @@ type Balancer struct {
 	callCount int
 	// The next runLength calls go to the server at runIndex.
 	runIndex, runLength int
+	budget              dialBudget
 }
 
 // requestClass is what the requests of one kind share.
@@ -64,8 +65,9 @@ type requestClass struct {
 type serverLoad struct {
 	callCount int
 	latency   time.Duration
-	// These are uptimes. callCount has not been 0 since busySince.
-	answeredAt, refusedUntil, busySince time.Duration
+	// These are uptimes.
+	answeredAt, refusedUntil time.Duration
+	movesAfterRefusal        bool
 }
 
 // NewBalancer returns a Balancer for at least one server.
@@ -83,14 +85,11 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	if b.callCount < minBalancedCalls {
 		index = slices.Index(b.servers, b.GetCurrentServer(request.Affinity))
 	}
-	if index < 0 || now < b.loads[index].refusedUntil || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
+	// A client with one connection stays with a node that has named a retry time.
+	if index < 0 || now < b.loads[index].refusedUntil && b.loads[index].movesAfterRefusal || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
 		index = b.selectLeastLoaded(now)
 	}
-	if b.needsConnection(index, now) {
-		if nextDialAt, latestIndex := b.findStall(); now < nextDialAt {
-			index = latestIndex
-		}
-	}
+	index = b.admitFirstAttempt(index, now)
 	b.mutex.Unlock()
 	if request.avoids(b.servers[index]) {
 		return b.listAlternatives(request, nil, now)[0]
@@ -125,9 +124,7 @@ func (b *Balancer) startCall(index int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.callCount++
-	if b.loads[index].callCount++; b.loads[index].callCount == 1 {
-		b.loads[index].busySince = ReadUptime()
-	}
+	b.loads[index].callCount++
 }
 
 // selectLeastLoaded continues the run, or starts one at the available server with the least cost.
@@ -183,9 +180,13 @@ func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error
 	defer b.mutex.Unlock()
 	b.callCount--
 	load.callCount--
+	b.budget.recordOutcome(b.servers[index], err)
 	switch {
 	case protocol.HasCode(err, protocol.CodeOverloaded) || isFinal(err):
-		load.refusedUntil = now + refusalPenalty
+		load.refusedUntil, load.movesAfterRefusal = now+refusalPenalty, getRetryAfter(err) == 0 || b.options.AvoidsSlowServers
+		if getRetryAfter(err) > 0 {
+			b.budget.slowUntil = now + slowMemory
+		}
 	case err != nil:
 	case load.latency == 0 || now-load.answeredAt > latencyLifetime:
 		load.latency, load.answeredAt = latency, now

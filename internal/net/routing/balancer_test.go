@@ -9,11 +9,7 @@ import (
 )
 
 func newTestBalancer(serverCount int) *Balancer {
-	servers := make([]*Node, serverCount)
-	for index := range servers {
-		servers[index] = &Node{urlHash: uint64(index)}
-	}
-	return NewBalancer(servers, BalancerOptions{})
+	return NewBalancer(newTestNodes(serverCount), BalancerOptions{})
 }
 
 // simulateCalls starts a call every 40 µs of a fake clock, and returns the server of each.
@@ -29,6 +25,7 @@ func simulateCallsAtInterval(t *testing.T, b *Balancer, callCount int, interval 
 			startedAt := time.Since(origin)
 			index := slices.Index(b.servers, b.selectServer(&Request{Affinity: &Affinity{Seed: uint32(number)}}, startedAt))
 			b.startCall(index)
+			b.budget = dialBudget{} // These servers need no connection.
 			latency := getLatency(index, number)
 			indexes = append(indexes, index)
 			calls.Go(func() { time.Sleep(latency); b.finishCall(index, startedAt, startedAt+latency, nil) })

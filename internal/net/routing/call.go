@@ -56,8 +56,8 @@ func (c Call[T]) GetFirst(ctx context.Context) (zero T, err error) {
 
 // Run returns the results so far even when it fails.
 func (c Call[T]) Run(ctx context.Context) ([]T, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	r := &runningCall[T]{Call: c, outcomes: make(chan outcome[T])}
 	r.timeout, _ = ctx.Value(timeoutContextKey{}).(*timeoutContext)
 	r.schedule = schedule{
@@ -72,7 +72,11 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 		r.schedule.targets[0], r.schedule.startedAt, r.schedule.minHedgeDelay = first, first.sentAt, c.replicas.computeMinHedgeDelay()
 		go r.performAttempt(ctx, first, c.finishFirst)
 	}
-	return r.runAttempts(ctx)
+	results, err := r.runAttempts(ctx)
+	if err == nil && c.replicas != nil {
+		cancel(transport.ErrSuperseded)
+	}
+	return results, err
 }
 
 // runningCall performs the attempts that its schedule selects.
@@ -148,6 +152,12 @@ func (r *runningCall[T]) startAttempt(ctx context.Context, next plan) error {
 			return err
 		}
 	}
+	if r.replicas.getDialTime(next.target, ReadUptime(), next.isHedge, true) > 0 { // Another call has just spent the budget.
+		return nil
+	}
+	if next.target.isSecondAttempt {
+		next.target.node.CloseIfSilent(outageDelay)
+	}
 	r.mutex.Lock()
 	next.target.start(ReadUptime())
 	r.mutex.Unlock()
@@ -192,6 +202,7 @@ func (r *runningCall[T]) recordOutcome(ctx context.Context, finished outcome[T])
 	sample, isSmall := now-finished.target.sentAt, finished.target.byteCount <= maxSmallTransferBytes
 	r.mutex.Unlock()
 	if finished.err != nil {
+		r.replicas.recordFailure(finished.err)
 		return false, nil
 	}
 	if isSmall && r.HedgeDelay == 0 {

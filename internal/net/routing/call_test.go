@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func newTestNodes(count int) (nodes []*Node) {
 	for index := range count {
-		nodes = append(nodes, &Node{urlHash: uint64(index+1) * 0x9e3779b97f4a7c15})
+		client, _ := transport.NewClient(protocol.Endpoint{URL: "http://127.0.0.1:1"}, transport.ClientOptions{}) // It never connects.
+		nodes = append(nodes, &Node{Client: client, urlHash: uint64(index+1) * 0x9e3779b97f4a7c15})
 	}
 	return nodes
 }

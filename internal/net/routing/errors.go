@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/protocol"
 )
+
+const maxRetryAfter = 2 * time.Second
 
 var errNoNodeLeft = errors.New("no node is left to try")
 
@@ -27,6 +30,14 @@ func isFinal(err error) bool {
 func getErrorCode(err error) protocol.ErrorCode {
 	if refusal, found := errors.AsType[*protocol.Error](err); found {
 		return refusal.Code
+	}
+	return 0
+}
+
+// getRetryAfter returns the retry time of a refusal, or 0. The node is untrusted, so it is at most maxRetryAfter.
+func getRetryAfter(err error) time.Duration {
+	if refusal, found := errors.AsType[*protocol.Error](err); found {
+		return min(refusal.RetryAfter, maxRetryAfter)
 	}
 	return 0
 }

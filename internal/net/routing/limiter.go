@@ -3,14 +3,21 @@ package routing
 import (
 	"container/list"
 	"context"
+	"fmt"
 	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 )
 
 const (
-	minCallLimit = 16
-	// callsPerIncrease calls that are not refused raise the limit by one. A refusal lowers
-	// it by one, so an overloaded cluster refuses about one call for that many answers.
+	// Below slowStartLimit, each call that is not refused raises the limit by one.
+	slowStartLimit = 16
+	// Above it, callsPerIncrease such calls do. A refusal lowers the limit
+	// by one, so an overloaded cluster refuses about one call for that many answers.
 	callsPerIncrease = 8
+	// maxReadQueueDelay bounds the backlog of reads, which would otherwise prolong an overload by their whole timeout.
+	maxReadQueueDelay = 2 * time.Second
 )
 
 // Limiter bounds the concurrent calls of a process to what the servers have
@@ -25,8 +32,14 @@ type Limiter struct {
 	callCount int
 	// scaledLimit is the limit times callsPerIncrease, or 0 for none.
 	scaledLimit int
-	// waiters holds a channel for each waiting call, which is closed when the call may start.
-	waiters list.List
+	waiters     list.List // of *limiterWaiter
+}
+
+type limiterWaiter struct {
+	// result receives nil when the call may start.
+	result chan error
+	// queuedAt is an uptime, or never for a retry.
+	queuedAt time.Duration
 }
 
 func (l *Limiter) hasCapacity() bool {
@@ -42,46 +55,90 @@ func (l *Limiter) Acquire(ctx context.Context, refusal error) error {
 		l.mutex.Unlock()
 		return nil
 	}
-	granted := make(chan struct{})
-	waiter := l.waiters.PushBack(granted)
+	waiter := &limiterWaiter{result: make(chan error, 1), queuedAt: ReadUptime()}
+	element := l.waiters.PushBack(waiter)
 	if refusal != nil {
-		l.waiters.MoveToFront(waiter)
+		waiter.queuedAt = never
+		l.waiters.MoveToFront(element)
 	}
 	l.mutex.Unlock()
 
 	select {
-	case <-granted:
-		return nil
+	case err := <-waiter.result:
+		return err
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	select {
-	case <-granted:
+	if len(waiter.result) == 0 {
+		l.waiters.Remove(element)
+	} else if <-waiter.result == nil {
 		l.callCount--
 		l.admitWaiters()
-	default:
-		l.waiters.Remove(waiter)
 	}
 	return NewUnavailableError(ctx, refusal)
 }
 
-// Release ends a call, which a server refused as overloaded if isOverloaded is set.
+// Release ends a call, and lowers the limit, to no less than slowStartLimit, if isOverloaded is set.
 func (l *Limiter) Release(isOverloaded bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.callCount--
-	if isOverloaded {
-		l.scaledLimit = max(l.callCount, minCallLimit) * callsPerIncrease
-	} else if l.scaledLimit > 0 {
+	switch {
+	case isOverloaded:
+		l.scaledLimit = max(l.callCount, slowStartLimit) * callsPerIncrease
+	case l.scaledLimit >= slowStartLimit*callsPerIncrease:
 		l.scaledLimit++
+	case l.scaledLimit > 0:
+		l.scaledLimit += callsPerIncrease
 	}
 	l.admitWaiters()
+}
+
+// recordRefusal lowers the limit while the refused call keeps its slot, so that new calls wait for its retry time too.
+func (l *Limiter) recordRefusal() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	limit := l.callCount
+	if l.scaledLimit > 0 {
+		limit = min(limit, l.scaledLimit/callsPerIncrease)
+	}
+	l.scaledLimit = max(limit-1, 1) * callsPerIncrease
+}
+
+// reacquire makes a refused call wait while more calls run than the limit allows. After an error, the call has no slot.
+func (l *Limiter) reacquire(ctx context.Context, refusal error) error {
+	l.mutex.Lock()
+	if l.callCount <= l.scaledLimit/callsPerIncrease {
+		l.mutex.Unlock()
+		return nil
+	}
+	l.callCount--
+	l.mutex.Unlock()
+	return l.Acquire(ctx, refusal)
+}
+
+// shedWaiters fails the new calls that have waited for maxReadQueueDelay.
+func (l *Limiter) shedWaiters(refusal error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := ReadUptime()
+	for next := l.waiters.Front(); next != nil; {
+		element, waiter := next, next.Value.(*limiterWaiter)
+		if next = next.Next(); waiter.queuedAt == never {
+			continue
+		}
+		if now-waiter.queuedAt < maxReadQueueDelay {
+			return
+		}
+		l.waiters.Remove(element)
+		waiter.result <- fmt.Errorf("%w: %w", clienterror.ErrUnavailable, refusal)
+	}
 }
 
 func (l *Limiter) admitWaiters() {
 	for l.waiters.Len() > 0 && l.hasCapacity() {
 		l.callCount++
-		close(l.waiters.Remove(l.waiters.Front()).(chan struct{}))
+		l.waiters.Remove(l.waiters.Front()).(*limiterWaiter).result <- nil
 	}
 }

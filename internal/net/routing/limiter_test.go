@@ -18,7 +18,7 @@ func TestLimiterQueuesCallsAfterARefusal(t *testing.T) {
 		defer cancel()
 		started := make(chan string, 2)
 		acquire := func(refusal error) error { return l.Acquire(ctx, refusal) }
-		for range minCallLimit + 1 {
+		for range slowStartLimit + 1 {
 			if err := acquire(nil); err != nil {
 				t.Fatal(err)
 			}
@@ -33,8 +33,8 @@ func TestLimiterQueuesCallsAfterARefusal(t *testing.T) {
 		if first, _ := <-started, <-started; first != "retry" || !errors.Is(timeoutErr, context.DeadlineExceeded) {
 			t.Fatalf("the %s started first and the new call returned %v; expected the retry and a timeout", first, timeoutErr)
 		}
-		if l.callCount != minCallLimit || l.waiters.Len() != 0 {
-			t.Fatalf("%d calls run and %d wait; expected %d and 0", l.callCount, l.waiters.Len(), minCallLimit)
+		if l.callCount != slowStartLimit || l.waiters.Len() != 0 {
+			t.Fatalf("%d calls run and %d wait; expected %d and 0", l.callCount, l.waiters.Len(), slowStartLimit)
 		}
 	})
 }

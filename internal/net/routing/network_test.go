@@ -15,6 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -23,6 +24,8 @@ const (
 	testTimeout = 10 * time.Second
 	// statusSilent makes a server read requests and never answer, and statusKilled makes it close its connections.
 	statusSilent, statusKilled = -1, -2
+	// statusBusy makes it refuse with testRetryAfter.
+	statusBusy, testRetryAfter = -3, 500 * time.Millisecond
 	chunkBytes                 = 4 << 10
 )
 
@@ -147,6 +150,11 @@ func (n *testNetwork) serveConnection(replica *testReplica, connection net.Conn)
 		}
 		current, status := n.sleepRoundTrip(), replica.status.Load()
 		if status == statusSilent {
+			continue
+		}
+		if status == statusBusy {
+			body := framing.EncodeRefusal("busy", testRetryAfter)
+			_, _ = fmt.Fprintf(connection, "HTTP/1.1 429 Status\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 			continue
 		}
 		_, err = fmt.Fprintf(connection, "HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n", status, current.responseBytes)

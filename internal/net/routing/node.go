@@ -56,7 +56,7 @@ func (n *Node) Call(ctx context.Context, route string, request []byte) ([]byte, 
 
 func (n *Node) recordOutcome(err error) {
 	switch {
-	case err == nil:
+	case err == nil || getRetryAfter(err) > 0 && getErrorCode(err) == protocol.CodeOverloaded: // Either shows that the node is alive.
 		// A store for every call would take the cache line from every other core.
 		if now := int64(ReadUptime()); now-n.answeredAt.Load() >= int64(time.Millisecond) || n.suspendedUntil.Load() != 0 {
 			n.answeredAt.Store(now)
@@ -74,6 +74,12 @@ func (n *Node) CallWire(ctx context.Context, route string, request []byte, respo
 		return err
 	}
 	return wire.Decode(encoded, response)
+}
+
+// needsDial reports whether a call at uptime now would be the first to connect. A recent answer saves the pool's lock.
+func (n *Node) needsDial(now time.Duration) bool {
+	answeredAt := time.Duration(n.answeredAt.Load())
+	return (answeredAt == 0 || now-answeredAt > minHedgeMargin) && !n.HasConnection()
 }
 
 func (n *Node) suspend() { n.suspendedUntil.Store(int64(ReadUptime() + probeInterval)) }

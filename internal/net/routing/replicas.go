@@ -111,6 +111,8 @@ type replicaCall struct {
 	balancer *Balancer
 	class    *requestClass
 	first    target
+	// startedAt is the uptime of the first attempt.
+	startedAt time.Duration
 
 	hasLimiterSlot, hasHedgeSlot bool
 	// ended is nil until reportOutage, and is closed when the call ends.
@@ -130,7 +132,7 @@ func isConfigurationError(err error) bool {
 func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pending transport.PendingCall, startedAt time.Duration) (Response, error) {
 	defer c.releaseResources()
 	b := c.balancer
-	c.first.node = replica
+	c.first.node, c.startedAt = replica, startedAt
 	if c.first.start(startedAt); pending.IsSent() {
 		c.first.recordProgress(len(c.Route)+len(c.Body), startedAt)
 	}
@@ -169,29 +171,31 @@ func (c *replicaCall) attempt(ctx context.Context, replica *Node) (Response, err
 	return Response{Body: body, Replica: replica}, err
 }
 
-func (c *replicaCall) acquireLimiter(ctx context.Context, refusal error) error {
-	err := c.class.limiter.Acquire(ctx, refusal)
-	c.hasLimiterSlot = err == nil
-	return err
-}
-
-func (c *replicaCall) releaseLimiter(isOverloaded bool) {
-	if c.hasLimiterSlot {
-		c.class.limiter.Release(isOverloaded)
+// recordFailure tells the Limiter of an overload. c may be nil.
+func (c *replicaCall) recordFailure(err error) {
+	if c == nil || getErrorCode(err) != protocol.CodeOverloaded {
+		return
+	}
+	if c.class.limiter.recordRefusal(); !c.IsWrite && getRetryAfter(err) > 0 {
+		c.class.limiter.shedWaiters(err)
 	}
 }
 
-// admitRetry makes a call that was refused as overloaded lower the limit, and wait for a slot again.
+// admitRetry makes a call that was refused as overloaded wait for the lower limit.
 func (c *replicaCall) admitRetry(ctx context.Context, lastErr error) error {
 	if getErrorCode(lastErr) != protocol.CodeOverloaded {
 		return nil
 	}
-	c.releaseLimiter(true)
-	return c.acquireLimiter(ctx, lastErr)
+	err := c.class.limiter.reacquire(ctx, lastErr)
+	c.hasLimiterSlot = err == nil
+	return err
 }
 
 func (c *replicaCall) releaseResources() {
-	if c.releaseLimiter(false); c.hasHedgeSlot {
+	if c.hasLimiterSlot {
+		c.class.limiter.Release(false)
+	}
+	if c.hasHedgeSlot {
 		<-c.balancer.hedgeSlots
 	}
 	if c.ended != nil {

@@ -21,6 +21,8 @@ const (
 	maxHedgeToAllDelay = 500 * time.Millisecond
 	// maxHeaderBytes exceeds the header of a request, which the transport sends at most twice in one attempt.
 	maxHeaderBytes = 512
+	// maxOverloadWait is how long a replica that refuses with a retry time keeps its client from dialing another.
+	maxOverloadWait = 4 * time.Second
 	// refusalTimeout is how long a call goes on with the remaining nodes after most have refused it.
 	refusalTimeout = 2 * time.Second
 )
@@ -30,8 +32,10 @@ type target struct {
 	node *Node
 	// isFinished says that the node has succeeded or refused, and isLate that its running attempt needs a replacement.
 	wasStarted, isRunning, isLate, isFinished bool
-	err                                       error
-	retryAt                                   time.Duration
+	// isSecondAttempt says that the node has another target, whose connection may be dead.
+	isSecondAttempt bool
+	err             error
+	retryAt         time.Duration
 	// sentAt and progressAt are the times of the attempt's first and latest bytes, or else of its start.
 	sentAt, progressAt time.Duration
 	byteCount          int
@@ -60,8 +64,8 @@ type schedule struct {
 	successCount, refusalCount, overloadCount int
 	secondAttemptCount                        int
 	lastErr                                   error
-	// No attempt starts before pausedUntil. At slowAt, the first attempts that still run are slow.
-	startedAt, firstOverloadAt, pausedUntil, slowAt, lastRefusalAt time.Duration
+	// No attempt starts before pausedUntil, and none at an unconnected node before firstDialAt. At slowAt, the first attempts that still run are slow.
+	startedAt, firstOverloadAt, pausedUntil, firstDialAt, slowAt, lastRefusalAt time.Duration
 }
 
 // plan is the next action of a call: to fail with err, to start target, or else to wait until wakeAt.
@@ -94,12 +98,14 @@ func (s *schedule) planNext(now time.Duration) plan {
 	if timelyCount >= missingCount && !s.isHedgingToAll() {
 		return next
 	}
-	s.replicas.deferConnections(s.targets, s.secondAttemptCount, now)
-	candidate, startAt := s.selectCandidate(now)
+	candidate, startAt, awaitsBudget := s.selectCandidate(now, next.isHedge)
+	if awaitsBudget {
+		next.wakeAt = min(next.wakeAt, now+budgetPollInterval)
+	}
 	if s.witnessCount > 0 && s.successCount+s.refusalCount == 0 && slices.Index(s.targets, candidate) >= s.witnessCount {
 		startAt = max(startAt, s.startedAt+maxBusyWait)
 	}
-	if s.refusalCount > (len(s.targets)-s.secondAttemptCount)/2 && timelyCount == 0 && (candidate == nil || candidate.wasStarted) {
+	if s.refusalCount > (len(s.targets)-s.secondAttemptCount)/2 && timelyCount == 0 && !awaitsBudget && (candidate == nil || candidate.wasStarted) {
 		if next.wakeAt = min(next.wakeAt, s.lastRefusalAt+refusalTimeout); now >= next.wakeAt {
 			return plan{err: s.selectError()}
 		}
@@ -122,10 +128,12 @@ func (s *schedule) addSecondAttempts(requestBytes int, now time.Duration) {
 		if !first.isRunning || !first.isLate {
 			continue
 		}
-		if first.node.CloseIfSilent(now - first.sentAt); requestBytes <= maxSmallTransferBytes {
-			s.targets = append(s.targets, &target{node: first.node})
-			s.secondAttemptCount++
+		if requestBytes > maxSmallTransferBytes {
+			first.node.CloseIfSilent(now - first.sentAt)
+			continue
 		}
+		s.targets = append(s.targets, &target{node: first.node, isSecondAttempt: true})
+		s.secondAttemptCount++
 	}
 }
 
@@ -174,25 +182,23 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 	return lateAt
 }
 
-// selectCandidate returns the first node that was not tried, or else the next to retry, and when it may
-// start. An overloaded call stays with two nodes for maxBackoff, because each further one costs a handshake.
-func (s *schedule) selectCandidate(now time.Duration) (candidate *target, startAt time.Duration) {
-	prefersOverloaded := s.overloadCount > 1 && now-s.firstOverloadAt < maxBackoff && s.neededCount == 1 && !s.hedgesToAll
-	getRank := func(t *target) int {
-		if prefersOverloaded && getErrorCode(t.err) == protocol.CodeOverloaded {
-			return 0
-		}
-		return 1
-	}
+// selectCandidate returns the node that may start first, and when. Of those that may start now, one that was not tried comes first.
+func (s *schedule) selectCandidate(now time.Duration, isHedge bool) (candidate *target, startAt time.Duration, awaitsBudget bool) {
+	startAt = never
 	for _, idle := range s.targets {
-		if !idle.isRunning && !idle.isFinished && (candidate == nil || cmp.Or(getRank(idle)-getRank(candidate), cmp.Compare(idle.retryAt, candidate.retryAt)) < 0) {
-			candidate = idle
+		if idle.isRunning || idle.isFinished {
+			continue
+		}
+		dialAt := s.replicas.getDialTime(idle, now, isHedge, false)
+		awaitsBudget = awaitsBudget || dialAt > 0 && !idle.wasStarted
+		if !idle.wasStarted && now < s.firstDialAt && idle.node.needsDial(now) {
+			dialAt = max(dialAt, s.firstDialAt)
+		}
+		if idleStartAt := max(idle.retryAt, dialAt); idleStartAt < startAt {
+			candidate, startAt = idle, idleStartAt
 		}
 	}
-	if candidate == nil {
-		return nil, never
-	}
-	return candidate, max(candidate.retryAt, s.pausedUntil)
+	return candidate, max(startAt, s.pausedUntil), awaitsBudget
 }
 
 func (s *schedule) recordOutcome(finished *target, err error, now time.Duration) {
@@ -204,7 +210,9 @@ func (s *schedule) recordOutcome(finished *target, err error, now time.Duration)
 	}
 	switch {
 	case err == nil:
-		finished.isFinished = true
+		if finished.isFinished = true; finished.isLate && s.replicas != nil {
+			s.replicas.balancer.recordSlowAnswer(now)
+		}
 		if s.successCount++; s.replacesSlowNodes && s.successCount > s.neededCount/2 {
 			s.slowAt = min(s.slowAt, now+2*max(elapsed, s.roundTrip.getHedgeDelay()))
 		}
@@ -212,17 +220,31 @@ func (s *schedule) recordOutcome(finished *target, err error, now time.Duration)
 		finished.isFinished, s.lastRefusalAt = true, now
 		s.refusalCount++
 	case getErrorCode(err) == protocol.CodeOverloaded:
-		// One other node is tried at once. After that the whole call backs off, so the nodes' number does not multiply the overload.
-		if s.overloadCount++; s.overloadCount == 1 {
-			s.firstOverloadAt = now
-		}
-		if finished.retryAt = now + computeBackoff(now-s.firstOverloadAt); s.overloadCount > 1 {
-			s.pausedUntil = finished.retryAt
-		}
+		s.recordOverload(finished, now)
 	case s.neededCount > 1:
 		finished.retryAt = now + computeBackoff(8*elapsed) // Without a quorum, every client repeats such calls until their timeout.
 	default:
 		finished.retryAt = now + computeBackoff(elapsed/4) // An outage may end at any time, whereas retries prolong an overload.
+	}
+	if retryAfter := getRetryAfter(err); retryAfter > 0 {
+		finished.retryAt = max(finished.retryAt, now+retryAfter+rand.N(retryAfter/2+1))
+	}
+}
+
+// recordOverload lets one other node be tried at once. After that the whole call backs off, so the nodes' number does not multiply the overload.
+// A refusal with a retry time comes from a live node and not from a proxy's rate limit, so that other node must already be connected.
+func (s *schedule) recordOverload(refused *target, now time.Duration) {
+	if s.overloadCount++; s.overloadCount == 1 {
+		s.firstOverloadAt = now
+	}
+	if refused.retryAt = now + computeBackoff(now-s.firstOverloadAt); s.overloadCount > 1 {
+		s.pausedUntil = max(refused.retryAt, now+getRetryAfter(refused.err))
+	}
+	switch hasRetryTime := getRetryAfter(refused.err) > 0; {
+	case hasRetryTime && s.replicas != nil:
+		s.firstDialAt = s.firstOverloadAt + maxOverloadWait
+	case s.neededCount == 1 && !s.hedgesToAll && (hasRetryTime || s.overloadCount > 1):
+		s.firstDialAt = max(s.firstDialAt, s.firstOverloadAt+min(maxBackoff, cmp.Or(s.maxHedgeDelay, s.fixedHedgeDelay, never)))
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 func TestStalledClusterGetsFewConnections(t *testing.T) {
-	for edgeCount, expectedCount := range map[int]int{0: 4, 6: 2} {
+	for edgeCount, expectedCount := range map[int]int{0: 3, 6: 2} {
 		runOnNetwork(t, 12, 10*time.Millisecond, func(n *testNetwork) {
 			n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), edgeCount
 			n.read(3)

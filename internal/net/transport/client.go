@@ -14,6 +14,9 @@ import (
 
 var errClientClosed = errors.New("client is closed")
 
+// ErrSuperseded is the [context.Cause] of a call that another node has answered. A dial for that call alone is abandoned.
+var ErrSuperseded = errors.New("another node has answered")
+
 // Caller is the request/response method of [Client] and [Peer].
 type Caller interface {
 	Call(ctx context.Context, route string, request []byte) ([]byte, error)
@@ -53,6 +56,7 @@ type ClientOptions struct {
 // roundTripper is a pool of connections to one server.
 type roundTripper interface {
 	roundTrip(ctx context.Context, route string, request []byte) (response, error)
+	hasConnection() bool
 	close()
 }
 
@@ -92,6 +96,9 @@ func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, erro
 // Endpoint returns the endpoint that the client calls.
 func (c *Client) Endpoint() protocol.Endpoint { return c.endpoint }
 
+// HasConnection reports whether a connection is open or being opened.
+func (c *Client) HasConnection() bool { return c.pool.hasConnection() }
+
 // Call sends request and returns the response, which the caller owns. request
 // is not retained. The error is ctx.Err() if ctx ended, and otherwise a
 // *protocol.Error: the server's refusal, or CodeUnavailable if the connection failed.
@@ -111,11 +118,14 @@ func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte
 func (c *Client) convertResult(ctx context.Context, route string, result response, err error) ([]byte, error) {
 	if err != nil {
 		_, hasOtherKey := errors.AsType[pinError](err)
+		isUnreachable := IsUnreachable(err)
 		if _, refused := errors.AsType[*protocol.Error](err); !refused {
 			err = protocol.Errorf(protocol.CodeUnavailable, "call %s%s: %v", c.endpoint.URL, route, err)
 		}
 		if hasOtherKey {
 			err = fmt.Errorf("%w: %w", ErrKeyMismatch, err)
+		} else if isUnreachable {
+			err = unreachableError{err}
 		}
 		return nil, cmp.Or(ctx.Err(), err)
 	}

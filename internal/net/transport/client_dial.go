@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
 	"strings"
 	"time"
@@ -22,25 +21,20 @@ import (
 
 // Each step of a dial has its own timeout.
 const (
-	// hostNameTimeout outlasts two silent nameservers of 5 s each. net.Dialer divides the remainder among the addresses.
-	hostNameTimeout = 15 * time.Second
-	// connectTimeout applies to an IP address, which has no fallback.
-	connectTimeout   = 5 * time.Second
 	handshakeTimeout = 5 * time.Second
 	// tunnelTimeout covers a proxy's own name resolution and connection attempts.
 	tunnelTimeout = time.Minute
 )
 
-// DialFunc opens a TCP connection to address (host:port).
-type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+// unreachableError is a failure to open the TCP connection.
+type unreachableError struct{ error }
 
-// DialTCP is the default of [ClientOptions.Dial]. Calls have timeouts and streams heartbeats, so TCP keep-alive would only wake a phone's radio.
-func DialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1, Timeout: hostNameTimeout}
-	if _, err := netip.ParseAddrPort(address); err == nil {
-		dialer.Timeout = connectTimeout
-	}
-	return dialer.DialContext(ctx, "tcp", address)
+func (e unreachableError) Unwrap() error { return e.error }
+
+// IsUnreachable reports whether a call failed before it had a TCP connection, and so cost the node nothing.
+func IsUnreachable(err error) bool {
+	_, found := errors.AsType[unreachableError](err)
+	return found
 }
 
 // target is a parsed endpoint.
@@ -142,8 +136,11 @@ func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (c
 	} else {
 		socket, err = t.dialSocket(ctx, t.address)
 	}
-	if err != nil || t.tlsConfig == nil {
-		return socket, socket, err
+	if err != nil {
+		return nil, nil, unreachableError{err}
+	}
+	if t.tlsConfig == nil {
+		return socket, socket, nil
 	}
 	if len(t.tlsConfig.Certificates) > 0 { // Only a node has one.
 		framing.ShortenRetransmissionTimeout(socket)

@@ -15,7 +15,8 @@ import (
 )
 
 // discardTimeout is how long the connection of a canceled call waits for its response.
-const discardTimeout = 2 * time.Second
+// It outlasts a stall, whereas silenceTimeout is the delay after which the idle connections count as dead.
+const discardTimeout, silenceTimeout = 30 * time.Second, 2 * time.Second
 
 // httpPool sends one call per HTTP request. It keeps its own connections
 // because fasthttp's clients cannot cancel a request.
@@ -36,7 +37,7 @@ func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) 
 		encoded = append(p.appendHeader(ctx, make([]byte, 0, 256+len(request)), route, len(request)), request...)
 	}
 	for isRetry := false; ; isRetry = true {
-		lease := p.acquireConn(ctx, encoded)
+		lease := p.acquireConn(ctx, route, encoded)
 		if lease.err != nil {
 			return response{}, lease.err
 		}
@@ -76,6 +77,7 @@ func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() err
 	result, keepAlive, err := p.readResponse(ctx, conn.reader)
 	if conn.stream.onProgress = nil; !stopInterruption() {
 		if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered && writeErr == nil {
+			p.markDiscarding(conn)
 			go p.discardResponse(conn)
 			return result, err
 		}
@@ -108,11 +110,8 @@ func (c *httpConn) interruptWhenDone(ctx context.Context) (stop func() bool) {
 // of an overload closed one, the handshakes would sustain the overload.
 func (p *httpPool) discardResponse(conn *httpConn) {
 	_ = conn.socket.SetDeadline(time.Now().Add(discardTimeout))
-	startedAt := time.Now()
-	_, keepAlive, err := p.readResponse(context.Background(), conn.reader)
-	if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered {
-		p.closeIdleConnsIfSilent(time.Since(startedAt))
-	}
+	defer time.AfterFunc(silenceTimeout, func() { p.closeIdleConnsIfSilent(silenceTimeout) }).Stop()
+	_, keepAlive, _ := p.readResponse(context.Background(), conn.reader)
 	p.releaseConn(conn, keepAlive && conn.socket.SetDeadline(time.Time{}) == nil)
 }
 
@@ -125,7 +124,7 @@ func (p *httpPool) writeRequest(ctx context.Context, conn *httpConn, route strin
 	_, _ = writer.Write(request)
 	err := writer.Flush()
 	if err == nil && isShortCall(route, request) {
-		p.startPipeline(conn)
+		p.startPipeline(conn, route)
 	}
 	return err
 }

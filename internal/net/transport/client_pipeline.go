@@ -30,14 +30,18 @@ func isShortCall(route string, request []byte) bool {
 	return false
 }
 
+func isRead(route string) bool {
+	return route == protocol.RouteRead || route == protocol.RouteConfirmedRead
+}
+
 // startPipeline lets short calls follow the one that has just sent its request on conn.
-func (p *connPool) startPipeline(conn *httpConn) {
+func (p *connPool) startPipeline(conn *httpConn, route string) {
 	if !p.prefersOneConn {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	conn.acceptsPipelinedCalls, conn.shortCallTime = true, time.Now()
+	conn.acceptsPipelinedCalls, conn.shortCallTime, conn.hasOnlyReads = true, time.Now(), isRead(route)
 	p.sendPipelinedCalls()
 }
 
@@ -105,11 +109,17 @@ func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
 	} else {
 		wait.Notify(waiting.sent)
 	}
-	sent.timer = time.AfterFunc(p.dialDuration+pipelineMargin, func() {
+	// A node that is slow to answer a read would be as slow on a further connection.
+	delay, dial := p.dialDuration+pipelineMargin, p.dialForWaiters
+	if conn.hasOnlyReads {
+		delay, dial = stalledDialDelay, p.dialAtOnce
+	}
+	conn.hasOnlyReads = conn.hasOnlyReads && waiting.isRead
+	sent.timer = time.AfterFunc(delay, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if sent.waiter != nil && p.recallPipelinedCalls(conn) {
-			p.dialForWaiters()
+			dial()
 		}
 	})
 }

@@ -4,9 +4,12 @@ import (
 	"bufio"
 	"container/list"
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 )
 
 // At most minConcurrentDials connections are being opened, or one for every
@@ -43,6 +46,9 @@ type connPool struct {
 	idle      []*httpConn            // most recently used last
 	waiters   list.List              // of *connWaiter, oldest first
 	dialCount int
+	// abandonDial ends the latest dial, which began at dialTime.
+	abandonDial context.CancelFunc
+	dialTime    time.Time
 	// idleTime is when a connection last became idle.
 	idleTime time.Time
 	// dialDuration is that of the latest connection: two round trips with TLS.
@@ -62,6 +68,7 @@ type connWaiter struct {
 	pipelinedCall *pipelinedCall
 	// request is the whole HTTP request, or nil if it may not be pipelined.
 	request []byte
+	isRead  bool
 	// sent is notified when the request is pipelined. The call reports that itself, because no callback may run under connPool.mutex.
 	sent chan struct{}
 }
@@ -74,11 +81,13 @@ type httpConn struct {
 	interrupted chan struct{}
 	// isReused says that the connection has carried a call or has been idle.
 	isReused bool
-	// connPool.mutex guards these four. shortCallTime is zero unless a short call waits for its response.
-	shortCallTime         time.Time
-	idleTime              time.Time
-	acceptsPipelinedCalls bool
-	pipelinedCalls        []*pipelinedCall
+	// connPool.mutex guards the fields below. shortCallTime is zero unless a short call waits for its response.
+	shortCallTime                       time.Time
+	idleTime                            time.Time
+	acceptsPipelinedCalls, isDiscarding bool
+	// hasOnlyReads describes the requests of the current pipeline.
+	hasOnlyReads   bool
+	pipelinedCalls []*pipelinedCall
 }
 
 type connLease struct {
@@ -95,7 +104,7 @@ func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
 }
 
 // acquireConn leases a connection that the caller must pass to releaseConn. It may pipeline request, unless that is nil.
-func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
+func (p *connPool) acquireConn(ctx context.Context, route string, request []byte) connLease {
 	p.mutex.Lock()
 	if p.open == nil {
 		p.mutex.Unlock()
@@ -105,7 +114,7 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 		p.mutex.Unlock()
 		return connLease{conn: conn}
 	}
-	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, sent: make(chan struct{}, 1)}
+	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, isRead: isRead(route), sent: make(chan struct{}, 1)}
 	waiting.element = p.waiters.PushBack(waiting)
 	p.sendPipelinedCalls()
 	p.startDials()
@@ -121,24 +130,32 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 			}
 			return lease
 		case <-ctx.Done():
-			p.cancelWaiter(waiting)
+			p.cancelWaiter(waiting, errors.Is(context.Cause(ctx), ErrSuperseded))
 			return connLease{err: ctx.Err()}
 		}
 	}
 }
 
-func (p *connPool) cancelWaiter(waiting *connWaiter) {
+func (p *connPool) cancelWaiter(waiting *connWaiter, isSuperseded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if waiting.pipelinedCall != nil {
 		waiting.pipelinedCall.detachWaiter()
 	} else if len(waiting.leases) == 0 {
-		p.waiters.Remove(waiting.element)
+		if p.waiters.Remove(waiting.element); isSuperseded {
+			p.abandonOverdueDial()
+		}
 	} else if lease := <-waiting.leases; lease.isSent {
 		go p.discardResponse(lease.conn)
 	} else if lease.conn != nil {
 		p.offerConn(lease.conn)
 	}
+}
+
+func (p *connPool) hasConnection() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.open)+p.dialCount > 0
 }
 
 // takeIdleConn is acquireConn without waiting. It returns nil if no connection is idle.
@@ -154,7 +171,7 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	switch conn.isReused, conn.shortCallTime = true, (time.Time{}); {
+	switch conn.isReused, conn.isDiscarding, conn.shortCallTime = true, false, (time.Time{}); {
 	case !isReusable:
 		delete(p.open, conn)
 		p.recallPipelinedCalls(conn)
@@ -163,6 +180,7 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	default:
 		conn.acceptsPipelinedCalls = false
 		p.offerConn(conn)
+		p.abandonOverdueDial()
 	}
 	p.startDials()
 }
@@ -182,12 +200,15 @@ func (p *connPool) closeIdleConns() {
 func (p *connPool) closeIdleConnsIfSilent(duration time.Duration) {
 	p.mutex.Lock()
 	isSilent := time.Since(p.idleTime) >= duration
+	for conn := range p.open {
+		conn.acceptsPipelinedCalls = conn.acceptsPipelinedCalls && !isSilent
+	}
 	if p.mutex.Unlock(); isSilent {
 		p.closeIdleConns()
 	}
 }
 
-// CloseIfSilent closes the idle HTTP connections, unless a call has succeeded within duration.
+// CloseIfSilent closes the idle HTTP connections and pipelines no further call on the others, unless a call has succeeded within duration.
 func (c *Client) CloseIfSilent(duration time.Duration) {
 	if pool, isHTTP := c.pool.(*httpPool); isHTTP {
 		pool.closeIdleConnsIfSilent(duration)
@@ -207,7 +228,7 @@ func (c *Client) CloseIfUnused(duration time.Duration) {
 	}
 }
 
-// CloseSpareConns closes each HTTP connection that has been idle for duration, except the latest used, if the client has only a few.
+// CloseSpareConns closes each HTTP connection that has been idle or has owed a canceled call's response for duration, except the latest used, if the client has only a few.
 func (c *Client) CloseSpareConns(duration time.Duration) {
 	pool, isHTTP := c.pool.(*httpPool)
 	if !isHTTP {
@@ -215,6 +236,11 @@ func (c *Client) CloseSpareConns(duration time.Duration) {
 	}
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
+	for conn := range pool.open {
+		if len(pool.idle) > 0 && conn.isDiscarding && time.Since(conn.shortCallTime) >= duration {
+			_ = conn.socket.Close() // Its reader releases it.
+		}
+	}
 	for len(pool.open) <= minConcurrentDials && len(pool.idle) > 1 && time.Since(pool.idle[0].idleTime) >= duration {
 		_ = pool.idle[0].socket.Close()
 		delete(pool.open, pool.idle[0])
@@ -237,13 +263,17 @@ func (p *connPool) close() {
 }
 
 // dial gives a new connection, or its error, to the oldest waiter.
-func (p *connPool) dial() {
+func (p *connPool) dial(ctx context.Context, cancel context.CancelFunc) {
+	defer cancel()
 	startedAt := time.Now()
-	stream, socket, err := p.target.dial(p.ctx, newCoalescingConn)
+	stream, socket, err := p.target.dial(ctx, newCoalescingConn)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.recordDial(err)
+	if ctx.Err() == nil {
+		p.recordDial(err)
+	}
 	switch p.dialCount--; {
+	case err != nil && ctx.Err() != nil: // A later waiter gets a new dial.
 	case err != nil:
 		p.answerWaiter(connLease{err: err})
 	case p.open == nil:
@@ -301,18 +331,32 @@ func (p *connPool) deferDials() {
 }
 
 func (p *connPool) dialForWaiters() {
-	if p.deferStalledDials() {
-		return
+	if !p.deferStalledDials() {
+		p.dialAtOnce()
 	}
+}
+
+func (p *connPool) dialAtOnce() {
 	maxDialCount := max(minConcurrentDials, len(p.open)/connsPerDial)
+	if p.prefersOneConn && p.waiters.Len() <= framing.MaxPipelinedCalls && len(p.open) <= 1 {
+		maxDialCount = 1 // A second handshake with a stalled node would end no sooner than the first.
+	}
 	if p.prefersOneConn && p.dialErr != nil && len(p.open) == 0 {
 		for maxDialCount = 1; p.waiters.Len() > 0 && time.Now().Before(p.redialTime); {
 			p.answerWaiter(connLease{err: p.dialErr})
 		}
 	}
 	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), maxDialCount) {
-		p.dialCount++
-		go p.dial()
+		ctx, cancel := context.WithCancel(p.ctx)
+		p.dialCount, p.dialTime, p.abandonDial = p.dialCount+1, time.Now(), cancel
+		go p.dial(ctx, cancel)
+	}
+}
+
+// abandonOverdueDial ends a slow dial that no call needs any more. After a stall, the node then skips its handshake.
+func (p *connPool) abandonOverdueDial() {
+	if p.prefersOneConn && p.dialCount == 1 && p.waiters.Len() == 0 && time.Since(p.dialTime) > p.dialDuration+queueMargin {
+		p.abandonDial()
 	}
 }
 

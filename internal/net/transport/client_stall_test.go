@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net"
 	"sync/atomic"
@@ -10,7 +9,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -41,7 +39,7 @@ func TestSessionOpensFewConnectionsToAStalledNode(t *testing.T) {
 	})
 }
 
-// Without datagrams, each view query that times out loses its connection. The next one's handshake prolongs the overload.
+// If each view query that times out lost its connection, the next one's handshake would prolong the overload.
 func TestUnansweredViewQueriesOpenFewConnections(t *testing.T) {
 	const queryCount, queryTimeout, maxDialCount = 30, 2 * time.Second, 10
 	var dialCount atomic.Int64
@@ -54,9 +52,7 @@ func TestUnansweredViewQueriesOpenFewConnections(t *testing.T) {
 			cancel()
 		}
 	})
-	var err error
 	if dialCount.Load() > maxDialCount {
-		err = fmt.Errorf("%d queries opened %d connections; expected at most %d", queryCount, dialCount.Load(), maxDialCount)
+		t.Errorf("%d queries opened %d connections; expected at most %d", queryCount, dialCount.Load(), maxDialCount)
 	}
-	testutil.ExpectFailure(t, err)
 }

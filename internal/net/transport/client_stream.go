@@ -73,6 +73,11 @@ func (p *streamPool) selectStream() *clientStream {
 	return best
 }
 
+func (p *streamPool) hasConnection() bool {
+	stream := p.slots[0].Load()
+	return stream != nil && stream.ctx.Err() == nil
+}
+
 func (p *streamPool) close() { p.cancel(errClientClosed) }
 
 // getStream returns the stream of a slot, replacing it if it has failed.
