@@ -57,6 +57,9 @@ type ForceRequest struct {
 	Log   Hash
 	Nonce Hash
 	Key   string
+	// Version and OperationID are those of the ordinary deletion. Version is 0 if that is not signed.
+	Version     uint64
+	OperationID OperationID
 	// Deletion is nil, or a forced deletion of Key.
 	Deletion *Write
 }
@@ -66,6 +69,8 @@ func (r *ForceRequest) Code(c *wire.Codec) {
 	r.Log.Code(c)
 	r.Nonce.Code(c)
 	c.String(&r.Key, MaxKeyBytes)
+	c.Uint(&r.Version)
+	c.Fixed(r.OperationID[:])
 	wire.Optional(c, &r.Deletion)
 }
 
@@ -82,7 +87,10 @@ type KeyState struct {
 type ForceResponse struct {
 	ConfigurationSequence uint64
 	KeyState
-	// IsAcknowledged says that the member has synced the deletion, and keeps it until a confirmed head has made it invalid.
+	// HasOperation says that the member's log has the ordinary deletion.
+	HasOperation bool
+	// IsAcknowledged says that the member has synced the request's deletion, and keeps it until a confirmed
+	// head has made it invalid. Without one in the request, it says that the log lacks a forced deletion of the key.
 	IsAcknowledged bool
 	Signature      Signature
 }
@@ -92,6 +100,7 @@ func (r *ForceResponse) codeSigned(c *wire.Codec) {
 	c.Uint(&r.RegistrationVersion)
 	c.Bool(&r.IsTombstone)
 	c.Uint(&r.WriteNonce)
+	c.Bool(&r.HasOperation)
 	c.Bool(&r.IsAcknowledged)
 }
 

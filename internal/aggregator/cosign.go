@@ -26,13 +26,14 @@ type cosigningState struct {
 	lastCosignature *protocol.Cosignature
 	suspension      audit.Suspension
 	evidence        *protocol.Evidence
+	deletions       []protocol.Write
 }
 
 func readCosigningState(core *audit.Core) *cosigningState {
 	state := new(cosigningState)
 	state.cosignature, state.suspension = core.Cosign()
 	state.membership, state.err = core.GetMembership()
-	state.evidence, state.lastCosignature = core.GetEvidence(), core.GetLastCosignature()
+	state.evidence, state.lastCosignature, state.deletions = core.GetEvidence(), core.GetLastCosignature(), core.ListForcedDeletions()
 	return state
 }
 
@@ -93,7 +94,7 @@ func (a *aggregator) canAnswer(waiter *cosignWaiter, state *cosigningState) bool
 }
 
 func (a *aggregator) answerWaiter(waiter *cosignWaiter, state *cosigningState) {
-	response := api.CosignResponse{ReplayedSize: a.log.Size(), Cosignature: state.lastCosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint}
+	response := api.CosignResponse{ReplayedSize: a.log.Size(), Cosignature: state.lastCosignature, Checkpoint: a.log.Store.GetStatus().Checkpoint, Deletions: state.deletions}
 	if waiter.withEvidence {
 		response.Evidence = state.evidence
 	}

@@ -54,6 +54,8 @@ func newMetrics(a *aggregator) *metrics {
 		}
 		return 1
 	})
+	addGauge("forced_deletions", "Forced deletions that the log lacks.", func(status Status) uint64 { return uint64(status.ForcedDeletionCount) })
+	a.node.Registry.MustRegister(withheldDeletionCollector{a})
 	addGauge("open_views", "Unknown and conflicting views.", func(status Status) uint64 { return uint64(status.OpenViewCount) })
 	addGauge("pending_evidence", "Evidence that is not final yet.", func(status Status) uint64 { return uint64(status.EvidenceCount) })
 	addGauge("queued_attestations", "Attestations that await their acknowledgment.", func(Status) uint64 { return uint64(a.intake.queuedCount.Load()) })

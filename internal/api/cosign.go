@@ -82,6 +82,8 @@ type CosignResponse struct {
 	Cosignature *protocol.Cosignature
 	// Evidence is the aggregator's evidence against the log, or nil.
 	Evidence *protocol.Evidence
+	// Deletions are the forced ones that the aggregator's log lacks, oldest first.
+	Deletions []protocol.Write
 }
 
 // Code implements wire.Message.
@@ -90,6 +92,7 @@ func (r *CosignResponse) Code(c *wire.Codec) {
 	r.Checkpoint.Code(c)
 	wire.Optional(c, &r.Cosignature)
 	wire.Optional(c, &r.Evidence)
+	CodeDeletions(c, &r.Deletions)
 }
 
 // NewPage converts the result of a function that returns a page under a checkpoint.

@@ -32,6 +32,7 @@ type confirmer struct {
 	// pushes is bounded by the core's limit of unanswered pushes.
 	pushes     *queue.Queue[cosigning.Push]
 	checkpoint atomic.Pointer[protocol.Checkpoint]
+	forcer     forcer
 
 	mutex sync.Mutex
 	core  *cosigningCore
@@ -177,6 +178,9 @@ func (f *confirmer) finishPush(ctx context.Context, push cosigning.Push, started
 		if encoded, err := started[index].Finish(ctx); err != nil || wire.Decode(encoded, answer) != nil {
 			answer = nil
 		}
+	}
+	if answer != nil { // The deletions precede whatever a client sends after a receipt that this answer releases.
+		f.submitDeletions(push.To.PublicKey, answer.Deletions)
 	}
 	f.update(func(core *cosigningCore, now time.Duration) { core.AddAnswer(now, push, answer) })
 }

@@ -192,6 +192,10 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "write of key %q version %d has an invalid signature", next.Write.Key, next.Write.Version)
 			continue
 		}
+		if next.Write.IsForced { // It would bypass the pacing of writes.
+			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "a forced deletion of key %q must go to the aggregators", next.Write.Key)
+			continue
+		}
 		if call.results[index].Refusal = cmp.Or(r.checkActivation(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
 			continue
 		}

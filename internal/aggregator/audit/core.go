@@ -35,6 +35,8 @@ type LogStatus struct {
 	IsFetchingValues bool
 	// IsDiskFull says that this node fetches nothing and refuses attestations.
 	IsDiskFull bool
+	// HasBacklog says that this node has received entries that it has not replayed.
+	HasBacklog bool
 }
 
 // Log is the replayed log. It only grows, possibly during a call to the core.
@@ -51,6 +53,8 @@ type Log interface {
 	ListMissingValues(size uint64) (missing []MissingValue, isComplete bool)
 	// LocateRecords returns the current records of keys, all at head.
 	LocateRecords(keys []string) (records []api.RecordLocation, head protocol.TreeHead, err error)
+	// ReadRecord returns the current record of key or nil, and the identity under which the next write is checked.
+	ReadRecord(key string) (*protocol.Write, *protocol.Log, error)
 	HeadAt(size uint64) (protocol.TreeHead, error)
 	ReadNode(protocol.NodeID) (protocol.Hash, error)
 	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.
@@ -114,6 +118,7 @@ type Core struct {
 	segments   []*segment // ascending by epoch
 	bundles    []*protocol.Bundle
 	evidence   []*pendingEvidence
+	forced     forcedDeletions
 
 	nowMillis              uint64
 	log                    LogStatus
@@ -173,6 +178,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.scheduleProbes()
 	c.repeatCommitmentRequest()
 	c.updateConfirmations()
+	c.updateDeletions()
 	c.requestLastConfirmation()
 }
 
@@ -232,6 +238,9 @@ type Status struct {
 	HasReceiptBudget bool `json:"-"`
 	// ActiveSequence is that of the latest configuration whose takeover this node has seen.
 	ActiveSequence uint64 `json:"active_configuration"`
+	// ForcedDeletionCount counts those that the log lacks, and WithheldKey is that of the oldest that is due.
+	ForcedDeletionCount int    `json:"forced_deletions,omitempty"`
+	WithheldKey         string `json:"withheld_key,omitempty"`
 }
 
 // GetStatus returns the current status.
@@ -239,7 +248,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
-		ActiveSequence: c.handover.sequence,
+		ActiveSequence: c.handover.sequence, ForcedDeletionCount: len(c.forced.valid), WithheldKey: c.findDueKey(),
 	}
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis

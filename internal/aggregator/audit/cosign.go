@@ -46,8 +46,9 @@ func (c *Core) GetMembership() (*Membership, error) {
 // the log's checkpoint, or nil if there is none. During a suspension it returns only the cause.
 func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	c.refreshLog()
+	c.updateDeletions()
 	suspension, state := c.findSuspension(), &c.cosigner
-	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue; suspension != "" {
+	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue || suspension == SuspensionWriteWithheld; suspension != "" {
 		return nil, suspension
 	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {

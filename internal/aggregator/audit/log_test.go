@@ -44,6 +44,16 @@ func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue
 	return slices.DeleteFunc(slices.Clone(l.missingValues), func(value audit.MissingValue) bool { return value.Index < size }), !l.isUnscanned
 }
 
+func (l *memoryLog) ReadRecord(key string) (record *protocol.Write, log *protocol.Log, err error) {
+	for index := range l.status.Size {
+		var entry protocol.Entry
+		if err = wire.Decode(l.entries.Entries[index], &entry); entry.Write != nil && entry.Write.Key == key {
+			record = entry.Write
+		}
+	}
+	return record, l.entries.Log, err
+}
+
 func (l *memoryLog) LocateRecords(keys []string) ([]api.RecordLocation, protocol.TreeHead, error) {
 	records := make([]api.RecordLocation, len(keys))
 	for index := range l.status.Size {

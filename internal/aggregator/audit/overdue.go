@@ -48,6 +48,9 @@ func (c *Core) findOmission() omission {
 	if later := c.findLaterOmission(providedSize); later.reason != 0 {
 		return later
 	}
+	if c.isWriteWithheld() {
+		return omission{reason: protocol.ReasonWriteWithheld}
+	}
 	return c.findOmittedProof()
 }
 
@@ -110,7 +113,7 @@ func (c *Core) listOverdueReports(omitted omission, isPostingProofs bool) []prot
 		omitted = omission{}
 	}
 	reports := c.deadline.listReports(omitted, epoch, c.findLastOverdueEpoch(), c.tip.GetSlot(c.self, epoch).OK.Size > 0)
-	if len(reports) > 0 {
+	if len(reports) > 0 && omitted.reason != protocol.ReasonWriteWithheld {
 		c.recordOverdue(epoch, omitted)
 	}
 	return reports

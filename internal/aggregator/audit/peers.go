@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -45,6 +46,8 @@ type Summary struct {
 	Cosignature *protocol.Cosignature
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
+	// Deletions are the forced ones that the sender's log lacks.
+	Deletions []protocol.Write
 }
 
 // Code implements wire.Message.
@@ -62,6 +65,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.List(c, &s.Views, maxMessageViews)
 	wire.Optional(c, &s.Cosignature)
 	wire.List(c, &s.Evidence, 1)
+	api.CodeDeletions(c, &s.Deletions)
 }
 
 // peerAnswer describes a peer's latest complete summary.
@@ -96,7 +100,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, LastHead: c.getLastHead(), IsComplete: true}
-	summary.Cosignature = c.GetLastCosignature()
+	summary.Cosignature, summary.Deletions = c.GetLastCosignature(), c.ListForcedDeletions()
 	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, checkpoint)
 	}
@@ -135,6 +139,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
 	c.recordHandoverAnswer(peer, answer, summary.LastHead)
+	c.adoptDeletions(peer, summary)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
 	if summary.Cosignature != nil {
 		c.confirmations.receiveCosignature(*summary.Cosignature, c.nowMillis)

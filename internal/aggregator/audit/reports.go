@@ -111,7 +111,7 @@ func (c *Core) getViewSize(epoch uint64) uint64 {
 
 // canReportOK reports whether the log contains every view through epoch, and no further one can be acknowledged for it.
 func (c *Core) canReportOK(epoch uint64) bool {
-	return epoch < c.header.epoch && c.tip.IsAggregator(c.self, epoch) && !c.isConvicted() && c.hasPeerViews(epoch) &&
+	return epoch < c.header.epoch && c.tip.IsAggregator(c.self, epoch) && !c.isConvicted() && c.hasPeerViews(epoch) && !c.isWriteWithheld() &&
 		(!c.followsHandover(epoch) || c.hasStoppedHeads(c.log.ValuesSize)) &&
 		(len(c.segments) == 0 || c.segments[0].epoch > epoch) &&
 		!slices.ContainsFunc(c.views, func(held *view) bool { return held.epoch <= epoch || held.isConflicting })

@@ -16,6 +16,7 @@ const (
 	kindEvidence     = 'a'
 	kindBundle       = 'b'
 	kindSuspension   = 'c'
+	kindDeletion     = 'd'
 	kindHeader       = 'h'
 	kindHandover     = 'k'
 	kindCosignatures = 'q'
@@ -136,6 +137,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = appendNew(&c.bundles)
 	case kindEvidence:
 		value = appendNew(&c.evidence)
+	case kindDeletion:
+		value = appendNew(&c.forced.pending)
 	case kindSegment:
 		value = appendNew(&c.segments)
 	case kindStartVotes, kindOverflowView, kindReceipt, kindLastHeight:

@@ -15,19 +15,20 @@ type Suspension string
 
 // Causes of a suspension.
 const (
-	SuspensionEvidence     Suspension = "evidence"
-	SuspensionRetired      Suspension = "retired"
-	SuspensionRecovering   Suspension = "recovering"
-	SuspensionNotMember    Suspension = "not_member"
-	SuspensionHandover     Suspension = "handover"
-	SuspensionMissingView  Suspension = "missing_view"
-	SuspensionMissingValue Suspension = "missing_value"
-	SuspensionOverdue      Suspension = "overdue"
+	SuspensionEvidence      Suspension = "evidence"
+	SuspensionRetired       Suspension = "retired"
+	SuspensionRecovering    Suspension = "recovering"
+	SuspensionNotMember     Suspension = "not_member"
+	SuspensionHandover      Suspension = "handover"
+	SuspensionMissingView   Suspension = "missing_view"
+	SuspensionMissingValue  Suspension = "missing_value"
+	SuspensionOverdue       Suspension = "overdue"
+	SuspensionWriteWithheld Suspension = "write_withheld"
 )
 
 // IsStatusNormal reports whether the node is a working member that knows of no evidence, retirement or successor.
 func (s Suspension) IsStatusNormal() bool {
-	return s == "" || s == SuspensionMissingView || s == SuspensionMissingValue
+	return s == "" || s == SuspensionMissingView || s == SuspensionMissingValue || s == SuspensionWriteWithheld
 }
 
 // suspensionState holds the causes of a suspension that must outlast a restart.
@@ -82,6 +83,8 @@ func (c *Core) findSuspension() Suspension {
 		return SuspensionOverdue
 	case c.lacksValues(membership):
 		return SuspensionMissingValue
+	case c.findDueKey() != "":
+		return SuspensionWriteWithheld
 	}
 	return ""
 }

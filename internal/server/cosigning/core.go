@@ -73,6 +73,8 @@ type Status struct {
 	ReplayedSize uint64
 	// IsUnreachable says that fewer than 2f+1 aggregators answer this replica, even late, and that no other has recently announced more.
 	IsUnreachable bool
+	// MemberCount counts the members of the configurations that are in force or scheduled.
+	MemberCount int
 }
 
 // quorum has cosignatures of 2f+1 members of one configuration, ascending by size.

@@ -85,6 +85,7 @@ func (c *Core[Held]) SetConfigurations(configurations []protocol.LogConfiguratio
 			}
 		}
 	}
+	c.status.MemberCount = len(c.streams)
 }
 
 func findStream(streams []*stream, endpoint protocol.Endpoint) *stream {

@@ -124,6 +124,13 @@ func measureSubmission(encoded []byte) writeVolume {
 	return volume
 }
 
+// isForced reports whether an encoded submission has forced deletions, which no other writes accompany.
+func isForced(encoded []byte) bool {
+	var first protocol.Write
+	_ = wire.DecodeShared(encoded, protocol.Layout(func(c *wire.Codec) { new(Submission).codePrefix(c); first.Code(c) })) // The error is for the rest.
+	return first.IsForced
+}
+
 // batchFormatVersion is that of new batches. Version 2 has no certificates, and version 1 may also predate the quota.
 const batchFormatVersion = 3
 

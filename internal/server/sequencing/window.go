@@ -9,7 +9,7 @@ import (
 // The leader sends each write to several replicas, so its uplink can be much slower than the arrival of writes.
 // If it proposed them all, every request would time out behind the backlog, and the retries would sustain it.
 const (
-	// maxUnappliedBytes of writes are proposed at a time, or one submission more. Reads never wait for them.
+	// maxUnappliedBytes of writes are proposed at a time, or one submission more. Reads and forced deletions never wait for them.
 	maxUnappliedBytes = 2 << 20
 	// maxWindowWait leaves a submission that is proposed the other half of its origin's timeout.
 	maxWindowWait = RequestTimeout / 2
@@ -71,7 +71,7 @@ func (w *proposalWindow) admit(now time.Duration, timestampMillis uint64, arriva
 		delete(w.known, w.recent[0].fingerprint)
 	}
 	for _, encoded := range arrivals {
-		if !hasWrites(encoded) {
+		if !hasWrites(encoded) || isForced(encoded) {
 			admitted = append(admitted, encoded)
 		} else if known := w.addFingerprint(now, encoded); known != nil {
 			w.waiting = append(w.waiting, waitingSubmission{encoded, measureSubmission(encoded), min(now+maxWindowWait+getTransferTime(len(encoded)), known.finalDeadline), known})

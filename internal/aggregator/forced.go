@@ -1,0 +1,60 @@
+package aggregator
+
+import (
+	"context"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// maxForceCalls bounds the requests that wait for the core, so that they cannot delay its other steps.
+const maxForceCalls = 64
+
+// ReadRecord implements audit.Log.
+func (l *replayedLog) ReadRecord(key string) (*protocol.Write, *protocol.Log, error) {
+	var lookup directory.Lookup
+	log, err := l.GetActiveLog()
+	if err == nil {
+		err = l.Read(key, &lookup)
+	}
+	return lookup.Proof.Record, log, err
+}
+
+func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceRequest) (response wire.Message, err error) {
+	if err := audit.CheckForceRequest(a.identity, request); err != nil {
+		return nil, err
+	}
+	hasOperation := false
+	if request.Version > 0 {
+		holder, err := a.log.FindWrite(request.Key, request.Version)
+		hasOperation = err == nil && holder.Entry.Write.Tombstone && holder.Entry.Write.OperationID == request.OperationID
+	}
+	a.receiptMutex.Lock()
+	defer a.receiptMutex.Unlock()
+	if !a.step(func(core *audit.Core) { response, err = core.Force(request, hasOperation) }) {
+		return nil, errStopped
+	}
+	return response, err
+}
+
+// withheldDeletionCollector has one series while a forced deletion is due, whose label lets an alert name the key.
+type withheldDeletionCollector struct{ *aggregator }
+
+var withheldDeletionDescription = prometheus.NewDesc(
+	"tallyrod_withheld_deletion", "1 for the key of the oldest forced deletion that the log has lacked for 5 s.", []string{"key"}, nil)
+
+// Describe implements prometheus.Collector.
+func (withheldDeletionCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- withheldDeletionDescription
+}
+
+// Collect implements prometheus.Collector.
+func (c withheldDeletionCollector) Collect(metrics chan<- prometheus.Metric) {
+	if key := c.status.Load().WithheldKey; key != "" {
+		metrics <- prometheus.MustNewConstMetric(withheldDeletionDescription, prometheus.GaugeValue, 1, key)
+	}
+}

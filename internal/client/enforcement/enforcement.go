@@ -1,0 +1,121 @@
+// Package enforcement decides how a client forces one deletion through the aggregators (journal/forced-deletions.md).
+// It has no clock or network. Its owner sends each request to every member of group 0, and verifies the responses.
+package enforcement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Delay is how long the provider may take to confirm a deletion before the client forces it.
+const Delay = 3 * time.Second
+
+// State is the progress of a Deletion.
+type State uint8
+
+// States.
+const (
+	// Unsent needs a query of the key's state.
+	Unsent State = iota
+	// Signed may have reached some members.
+	Signed
+	// Acknowledged is held by 2f+1 members, so no quorum cosigns for long without it.
+	Acknowledged
+	// Finished has applied, or needs no enforcement: the key is deleted or absent, or the log has entry format 1.
+	Finished
+)
+
+// Deletion is the enforcement of one deletion in one log.
+type Deletion struct {
+	Log        *protocol.Log
+	Key        string
+	SigningKey *protocol.PrivateKey
+	IsOwner    bool
+	// OperationID is that of the ordinary deletion.
+	OperationID protocol.OperationID
+	Random      *rand.Rand
+
+	State State
+	// write is nil until it is first signed. Its version then stays, so that at most one of its copies applies.
+	write *protocol.Write
+}
+
+// NewRequest returns the next request. signedVersion is that of the ordinary deletion, or 0.
+func (d *Deletion) NewRequest(nonce protocol.Hash, signedVersion uint64) *protocol.ForceRequest {
+	return &protocol.ForceRequest{Log: d.Log.ID, Nonce: nonce, Key: d.Key, Version: signedVersion, OperationID: d.OperationID, Deletion: d.write}
+}
+
+func countResponses(responses []protocol.ForceResponse, matches func(*protocol.ForceResponse) bool) (count int) {
+	for index := range responses {
+		if matches(&responses[index]) {
+			count++
+		}
+	}
+	return count
+}
+
+func (d *Deletion) isFinishedAt(response *protocol.ForceResponse) bool {
+	if d.write != nil {
+		return response.Version >= d.write.Version
+	}
+	return response.Version == 0 || response.IsTombstone || response.HasOperation || !(protocol.Binding{Nonce: response.WriteNonce}).HasFormat2()
+}
+
+func (d *Deletion) isEnforcedAt(response *protocol.ForceResponse) bool {
+	return (d.write != nil && response.IsAcknowledged) || d.isFinishedAt(response)
+}
+
+// IsDecided reports whether no further member's response to the latest request is worth waiting for.
+// A signature waits for all, because the first 2f+1 may be faulty members and ones from which the provider withholds its log.
+func (d *Deletion) IsDecided(responses []protocol.ForceResponse, quorum int) bool {
+	return countResponses(responses, d.isEnforcedAt) >= quorum
+}
+
+// IsPending takes the responses to a request without a deletion. It reports whether a member holds a forced deletion of the key, and no quorum denies that.
+func IsPending(responses []protocol.ForceResponse, quorum int) bool {
+	holderCount := countResponses(responses, func(response *protocol.ForceResponse) bool { return response.IsAcknowledged })
+	return holderCount > 0 && len(responses)-holderCount < quorum
+}
+
+// AddResponses takes those of distinct members to the latest request. It reports whether the next request has a new signature.
+func (d *Deletion) AddResponses(responses []protocol.ForceResponse, quorum int) (isSigned bool) {
+	switch {
+	case countResponses(responses, d.isFinishedAt) >= quorum:
+		d.State = Finished
+	case countResponses(responses, d.isEnforcedAt) >= quorum:
+		d.State = Acknowledged
+	case len(responses) >= quorum && d.State != Acknowledged:
+		return d.signWrite(responses, quorum)
+	}
+	return false
+}
+
+// signWrite takes each number from the (f+1)th largest claim, which lies between two honest ones.
+func (d *Deletion) signWrite(responses []protocol.ForceResponse, quorum int) (isSigned bool) {
+	selectClaim := func(getClaim func(*protocol.ForceResponse) uint64) uint64 {
+		claims := make([]uint64, len(responses))
+		for index := range responses {
+			claims[index] = getClaim(&responses[index])
+		}
+		slices.Sort(claims)
+		return claims[len(claims)-1-quorum/2]
+	}
+	write := &protocol.Write{Key: d.Key, Version: d.write.GetVersion(), Tombstone: true, IsForced: true, OperationID: d.OperationID}
+	write.Binding = protocol.Binding{Nonce: selectClaim(func(r *protocol.ForceResponse) uint64 { return r.WriteNonce }), OriginGeneration: d.Log.Generation}
+	version := selectClaim(func(r *protocol.ForceResponse) uint64 { return r.Version })
+	if version == 0 || !write.Binding.HasFormat2() {
+		return false
+	}
+	if d.write == nil {
+		write.Version = protocol.SelectForcedVersion(version, d.Random)
+	}
+	if !d.IsOwner {
+		write.RegistrationVersion = selectClaim(func(r *protocol.ForceResponse) uint64 { return r.RegistrationVersion })
+	}
+	d.Log.SignBoundWrite(write, d.SigningKey)
+	isSigned, d.write, d.State = d.write == nil || *d.write != *write, write, Signed
+	return isSigned
+}

@@ -1,0 +1,32 @@
+package server
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/server/forcing"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forcer guards the forcing core.
+type forcer struct {
+	mutex sync.Mutex
+	core  forcing.Core
+}
+
+// submitDeletions submits the forced deletions of a member's cosign response, whatever the replica's load. No call waits for them.
+func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []protocol.Write) {
+	r := f.replica
+	if len(deletions) == 0 || r.ledger.checkRetirement(true) != nil {
+		return
+	}
+	memberCount := f.getStatus().MemberCount
+	f.forcer.mutex.Lock()
+	selected := f.forcer.core.SelectDeletions(time.Since(f.startTime), member, memberCount, deletions)
+	f.forcer.mutex.Unlock()
+	if writes := forcing.ListSignedWrites(r.log, selected); len(writes) > 0 {
+		r.submit(requestGroup{}, &sequencing.Submission{Writes: writes})
+		r.node.FlushPeers()
+	}
+}

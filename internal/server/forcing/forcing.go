@@ -1,0 +1,56 @@
+// Package forcing is the deterministic core that selects the forced deletions that a replica submits.
+// They bypass admission and pacing, so it bounds their rate for each member.
+package forcing
+
+import (
+	"maps"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// resubmitInterval separates two submissions of one deletion. Members repeat it until they have replayed it.
+const resubmitInterval = time.Second
+
+// Core is not safe for concurrent use. The zero value is ready.
+type Core struct {
+	// expiries has the end of the resubmitInterval of each recent deletion.
+	expiries    map[protocol.Write]time.Duration
+	limiters    map[protocol.PublicKey]*rate.Limiter
+	cleanupTime time.Duration
+}
+
+// SelectDeletions returns those of a member's deletions that are due for submission, with unverified signatures.
+// The member has up to sourceCount sources, each of which gets twice its rate here, so a backlog shrinks.
+func (c *Core) SelectDeletions(now time.Duration, member protocol.PublicKey, sourceCount int, deletions []protocol.Write) (selected []protocol.Write) {
+	if c.expiries == nil {
+		c.expiries, c.limiters = map[protocol.Write]time.Duration{}, map[protocol.PublicKey]*rate.Limiter{}
+	}
+	if now >= c.cleanupTime {
+		c.cleanupTime = now + resubmitInterval
+		maps.DeleteFunc(c.expiries, func(_ protocol.Write, expiry time.Duration) bool { return now >= expiry })
+	}
+	burst := sourceCount * api.MaxForcedDeletions
+	if limiter := c.limiters[member]; limiter == nil || limiter.Burst() != burst {
+		c.limiters[member] = rate.NewLimiter(rate.Limit(2*float64(burst)/api.ForcedSlotDuration.Seconds()), burst)
+	}
+	for _, deletion := range deletions {
+		if deletion.IsForced && now >= c.expiries[deletion] && c.limiters[member].AllowN(time.Unix(0, int64(now)), 1) {
+			c.expiries[deletion], selected = now+resubmitInterval, append(selected, deletion)
+		}
+	}
+	return selected
+}
+
+// ListSignedWrites returns the deletions that have a valid signature.
+func ListSignedWrites(log *protocol.Log, deletions []protocol.Write) (writes []protocol.WriteWithValue) {
+	for _, deletion := range deletions {
+		if log.VerifyWriteSignature(&deletion) == nil {
+			writes = append(writes, protocol.WriteWithValue{Write: deletion})
+		}
+	}
+	return writes
+}
