@@ -37,7 +37,7 @@ func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protoco
 		return call, err
 	}
 	call.client = c
-	call.log, err = c.admitOperation(ctx, func(now time.Duration) (err error) {
+	call.log, err = c.admitCall(ctx, func(now time.Duration) (err error) {
 		if getAge(c.lastCallAt) >= c.network.genesis.Ledger.EpochDuration() {
 			c.session.ExpireSession()
 		}
@@ -163,10 +163,7 @@ func (s *sessionCall) waitForOutcome(ctx context.Context) error {
 			c.applyEffects()
 			return fmt.Errorf("%w: %w", cmp.Or(s.Err, ErrUnconfirmed), ctx.Err())
 		}
-		if c.callsFinished == nil {
-			c.callsFinished = make(chan struct{})
-		}
-		finished := c.callsFinished
+		finished := c.watchCalls()
 		c.mutex.Unlock()
 		select {
 		case <-finished:

@@ -85,7 +85,7 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 func (c *Client) createSession(log *auditedLog, keySeed protocol.Hash) {
 	c.log, c.session = log, session.New(session.Config{
 		Ledger: &c.network.genesis.Ledger, Limits: &session.DefaultLimits, GenerateHash: protocol.GenerateHash, BoundaryOffset: rand.Float64(),
-		Key: c.options.AttestationKey, KeySeed: keySeed, MaxReceipts: c.options.MaxReceipts, IsDurable: c.options.Store != nil,
+		Key: c.options.AttestationKey, SelectFirstMember: c.selectFirstMember, KeySeed: keySeed, MaxReceipts: c.options.MaxReceipts, IsDurable: c.options.Store != nil,
 		ManualAttestation: c.options.ManualAttestation, ContinueAfterViolation: c.options.ContinueAfterViolation, OriginUnixMillis: c.startedAt.UnixMilli(),
 	}, log.status.Load())
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -97,15 +98,26 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "no cosigning quorum")
 		}),
-		protocol.RouteView: handleMessage(func(query *protocol.ViewQuery) (wire.Message, error) {
+		protocol.RouteReport: handleMessage(func(report *protocol.ViewReport) (wire.Message, error) {
 			cosigners, members := m.findCosigners()
 			if !m.answersViews || !slices.Contains(members, node) {
 				return nil, errMockRefusal
 			}
-			node.uploads = append(node.uploads, query.Observations...)
-			answer := cosigners.SignViewAnswer(query.View.TreeHead, compareView(m.getLog(node), query.View.TreeHead), node.key)
-			answer.Confirmation = m.confirmView(node, query.View.TreeHead)
-			return &answer, nil
+			answer := new(protocol.ReportAnswer)
+			for index, member := range members {
+				// A member with an interceptor stands for one that its peers cannot reach.
+				if member != node && (!report.NeedsForwarding || member.intercept != nil) {
+					continue
+				}
+				status := compareView(m.getLog(member), report.View.TreeHead)
+				if status != protocol.ViewMatched {
+					member.uploads = append(member.uploads, must(audit.DecodeReportedReceipts(report)).Observations...)
+				}
+				acknowledgment := cosigners.AcknowledgeReport(report, index, status, true, member.key)
+				acknowledgment.Confirmation = m.confirmView(member, report.View.TreeHead)
+				answer.Acknowledgments = append(answer.Acknowledgments, acknowledgment)
+			}
+			return answer, nil
 		}),
 		protocol.RouteLogStatus: func([]byte) ([]byte, error) {
 			return wire.Encode(protocoltest.ProveLogStatus(m.genesis, m.getLogStatus())), nil

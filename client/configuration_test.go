@@ -195,7 +195,7 @@ func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
 					expectEqual(t, "confirmed", f.get(c, "key").Confirmed, true)
 				}
 				expectEqual(t, "covering epoch", f.attest(c).Epoch, 2)
-				directCount := f.countCalls(protocol.RouteView, f.aggregators...) + f.countCalls(protocol.RouteAttest, f.aggregators...)
+				directCount := f.countCalls(protocol.RouteReport, f.aggregators...) + f.countCalls(protocol.RouteAttest, f.aggregators...)
 				expectEqual(t, "direct calls to aggregators", directCount, 0)
 				expectEqual(t, "validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) > proofCount, replacedCount > 1)
 			})

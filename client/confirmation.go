@@ -3,13 +3,9 @@ package client
 import (
 	"cmp"
 	"context"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -30,9 +26,6 @@ const (
 	// DefaultConfirmation applies if neither Options nor WithConfirmation selects a policy.
 	DefaultConfirmation = ConfirmationRequire
 )
-
-// viewQueryTimeout bounds a view query, besides its round trips. It allows a hedge and two held answers.
-const viewQueryTimeout = 2 * time.Second
 
 type policyContextKey struct{}
 
@@ -90,139 +83,4 @@ func (c *Client) fetchConfirmation(log *auditedLog, query *session.ConfirmationQ
 		log.confirmations.Store(view, response)
 		time.AfterFunc(sharedViewLifetime, func() { log.confirmations.Delete(view) })
 	}
-}
-
-// queryView asks the aggregators.
-func (c *Client) queryView(query *session.ViewQuery) {
-	start := time.Now()
-	answers := c.shareViewAnswers(query)
-	isOverloaded := time.Since(start) >= viewQueryTimeout && c.network.countReachable(query.Cosigners.Group) > query.GetFaultCount()
-	if len(answers) > 0 && c.network.status.awaitRecent(c.network.ctx) != nil {
-		answers = nil
-	}
-	finished := *query // An attempt may outlast the query.
-	finished.IsOverloaded = isOverloaded
-	c.updateSession(func(now time.Duration) { c.session.FinishViewQuery(now, &finished, answers) })
-	_ = c.persist() // the next operation repeats a failed commit and reports it
-}
-
-// sharedViewLifetime spans the times at which the clients that received one checkpoint send their queries for it.
-const sharedViewLifetime = protocol.ViewQueryDeadline
-
-type viewQueryKey struct {
-	sequence                     uint64
-	view                         protocol.TreeHead
-	followsViolation, isRequired bool
-}
-
-// shareViewAnswers lets the clients of a Network that have the same view use one query. Each repeats it if an aggregator needs its receipts.
-func (c *Client) shareViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
-	queries, key := &c.network.viewQueries, viewQueryKey{query.Cosigners.ConfigurationSequence, query.View.TreeHead, query.FollowsViolation, query.IsRequired}
-	collect, isShared := queries.LoadOrStore(key, sync.OnceValue(func() []session.ViewAnswer {
-		answers := c.collectViewAnswers(query)
-		if len(answers) > query.GetFaultCount() || query.IsComplete(answers) {
-			time.AfterFunc(sharedViewLifetime, func() { queries.Delete(key) })
-		} else {
-			queries.Delete(key) // No honest aggregator may have the view, so its repeat must be sent.
-		}
-		return answers
-	}))
-	if answers := collect.(func() []session.ViewAnswer)(); !isShared || session.AreAllMatched(answers) {
-		return answers
-	}
-	return c.collectViewAnswers(query)
-}
-
-// collectViewAnswers does not wait for aggregators that the previous queries found down. The query goes on, to notice their return.
-func (c *Client) collectViewAnswers(query *session.ViewQuery) []session.ViewAnswer {
-	outageEnd, results := &c.network.quorumOutageEnd, make(chan []session.ViewAnswer, protocol.MaxGroupSize+1)
-	go func() {
-		answers := c.runViewQuery(query, func(sufficient []session.ViewAnswer) {
-			if int64(routing.ReadUptime()) < outageEnd.Load() {
-				results <- slices.Clone(sufficient)
-			}
-		})
-		if query.HasQuorum(answers) {
-			outageEnd.Store(0)
-		} else if !query.IsComplete(answers) {
-			outageEnd.Store(int64(routing.ReadUptime() + viewQueryTimeout))
-		}
-		results <- answers
-	}()
-	return <-results
-}
-
-func (c *Client) runViewQuery(query *session.ViewQuery, onSufficient func([]session.ViewAnswer)) []session.ViewAnswer {
-	members, err := c.network.getNodes(query.Cosigners.Group)
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := context.WithCancel(c.network.ctx)
-	defer cancel()
-	timeout := time.AfterFunc(c.network.roundTrip.ExtendTimeout(viewQueryTimeout), cancel)
-	defer timeout.Stop()
-	answers, _ := routing.Call[session.ViewAnswer]{ // the core judges however many answers there are
-		Nodes: routing.OrderNodes(members, c.affinity.Seed), RoundTrip: &c.network.roundTrip, HedgesToAll: true, WitnessCount: query.GetFaultCount() + 1, Hold: protocol.MaxConfirmationHold,
-		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
-			return askAggregator(ctx, query, aggregator, slices.Index(members, aggregator), timeout)
-		},
-		IsComplete: func(answers []session.ViewAnswer) bool {
-			isComplete := query.IsComplete(answers)
-			if !isComplete && query.HasQuorum(answers) {
-				time.AfterFunc(protocol.MaxConfirmationHold, cancel)
-			} else if !isComplete && query.IsSufficient(answers) {
-				time.AfterFunc(c.network.roundTrip.ExtendTimeout(protocol.MaxConfirmationHold), cancel)
-				onSufficient(answers)
-			}
-			return isComplete || hasOnlyEvidence(answers)
-		},
-	}.Run(ctx)
-	if !hasOnlyEvidence(answers) || query.IsComplete(answers) {
-		return answers
-	}
-	// Every client gets here within seconds of a cheat. It needs only f further members, and not their evidence.
-	informed := *query
-	informed.FollowsViolation = true
-	others := slices.Delete(slices.Clone(members), answers[0].GetMember(), answers[0].GetMember()+1)
-	further, _ := routing.Call[session.ViewAnswer]{
-		Nodes: routing.OrderNodes(others, c.affinity.Seed), NeededCount: query.GetFaultCount(), RoundTrip: &c.network.roundTrip, HedgesToAll: true, Hold: protocol.MaxConfirmationHold,
-		Attempt: func(ctx context.Context, aggregator *routing.Node) (session.ViewAnswer, error) {
-			return askAggregator(ctx, &informed, aggregator, slices.Index(members, aggregator), timeout)
-		},
-	}.Run(ctx)
-	return append(answers, further...)
-}
-
-func hasOnlyEvidence(answers []session.ViewAnswer) bool {
-	return len(answers) == 1 && answers[0].HasEvidence()
-}
-
-// askAggregator returns the latest answer of one aggregator, after it has been offered the receipts that it needs.
-// Each upload restarts timeout, because the end of the query evicts receipts and lets the application exit.
-func askAggregator(ctx context.Context, query *session.ViewQuery, aggregator *routing.Node, member int, timeout *time.Timer) (session.ViewAnswer, error) {
-	ask := func(ctx context.Context, request *protocol.ViewQuery) (session.ViewAnswer, error) {
-		var response protocol.ViewAnswer
-		if err := aggregator.CallWire(ctx, protocol.RouteView, wire.Encode(request), &response); err != nil {
-			return session.ViewAnswer{}, err
-		}
-		return query.VerifyAnswer(member, &response)
-	}
-	answer, err := ask(ctx, query.NewRequest())
-	if protocol.HasCode(err, protocol.CodeOverloaded) {
-		return answer, err
-	} else if err != nil { // Calls wait for this query, so it does not wait for an aggregator to recover.
-		return answer, routing.MarkFinal(err)
-	}
-	var latest atomic.Pointer[session.ViewAnswer] // An attempt may outlast offerReceipts.
-	isUploaded := offerReceipts(ctx, aggregator, query.ListReceiptRequests(answer), func(ctx context.Context, request *protocol.ViewQuery) error {
-		timeout.Reset(uploadTimeout)
-		later, err := ask(ctx, request)
-		if err == nil {
-			latest.Store(&later)
-		}
-		return err
-	})
-	result := *cmp.Or(latest.Load(), &answer)
-	result.IsUploadFailed = !isUploaded
-	return result, nil
 }

@@ -231,12 +231,12 @@ func TestAttestationDuringTheWaitHasTheOperation(t *testing.T) {
 	f := newFixture(t)
 	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
 	release, errs, c := make(chan struct{}), make(chan error), f.newClient(client.Options{})
-	f.intercept(onRoute(protocol.RouteView, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+	f.intercept(onRoute(protocol.RouteReport, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
 		<-release
 		return answer()
 	}), f.aggregators...)
 	go func() { errs <- getError(c.Get(f.ctx, "key")) }()
-	waitUntil(t, "the read waits", func() bool { return f.countCalls(protocol.RouteView, f.aggregators...) > 0 })
+	waitUntil(t, "the read waits", func() bool { return f.countCalls(protocol.RouteReport, f.aggregators...) > 0 })
 	expectEqual(t, "operation count", f.attest(c).OperationCount, 1)
 	close(release)
 	expectError(t, <-errs, nil)

@@ -6,10 +6,10 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
-const spareConnectionTimeout = 2 * time.Second
+// A client that needs an auditor once needs it again during the same fault, when its handshakes are scarce.
+const spareConnectionTimeout, auditorConnectionTimeout = 2 * time.Second, 30 * time.Second
 
 // closeSpareConnections closes the unused connections, except one to current. After
 // one stall, every session would otherwise keep a connection to each node that it has tried.
@@ -21,11 +21,14 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 	sweepTime.Store(int64(now + spareConnectionTimeout))
 	l.network.nodesMutex.Lock()
 	defer l.network.nodesMutex.Unlock()
-	for _, node := range l.network.nodes {
-		if node != current {
-			node.CloseIfUnused(spareConnectionTimeout)
-		} else {
+	for key, node := range l.network.nodes {
+		switch {
+		case node == current:
 			node.CloseSpareConns(spareConnectionTimeout)
+		case key.kind == kindAuditor:
+			node.CloseIfUnused(auditorConnectionTimeout)
+		default:
+			node.CloseIfUnused(spareConnectionTimeout)
 		}
 	}
 }
@@ -49,13 +52,4 @@ func (n *Network) selectDatagramOptions(key nodeKey) *transport.DatagramOptions 
 		return n.validatorDatagrams
 	}
 	return n.aggregatorDatagrams
-}
-
-func (n *Network) countReachable(endpoints []protocol.Endpoint) (reachableCount int) {
-	for _, endpoint := range endpoints {
-		if node, err := n.getNode(endpoint); err == nil && node.IsReachable() {
-			reachableCount++
-		}
-	}
-	return reachableCount
 }

@@ -54,10 +54,8 @@ type Network struct {
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node
 
-	// viewQueries maps a viewQueryKey to the function that returns its answers.
-	viewQueries sync.Map
-	// quorumOutageEnd is the uptime until which fewer than 2f+1 aggregators are expected to answer a view query.
-	quorumOutageEnd atomic.Int64
+	// reports maps a sharedReportKey to the function that returns its result.
+	reports sync.Map
 	// tickets maps the protocol.Endpoint of each connection to its *transport.TicketCache.
 	tickets sync.Map
 

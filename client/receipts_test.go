@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -31,7 +31,7 @@ func TestReceiptsOutlastAViewQueryThatReachesNobody(t *testing.T) {
 	for index := range protocol.MaxUploadedReceipts {
 		queries = append(queries, client.Query{Key: fmt.Sprint("key", index)})
 	}
-	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	f.intercept(onRoute(protocol.RouteReport, failWith(protocol.CodeForbidden)), f.aggregators...)
 	must(c.GetMany(client.WithServer(f.ctx, fork.endpoint), queries))
 	expectError(t, c.Close(f.ctx), nil)
 	expectEqual(t, "f+1 aggregators have the first receipt", f.countReceiptHolders("alice/key") >= 2, true)
@@ -60,13 +60,13 @@ func TestStalledReceiptUploadsLeaveTheAttestationCovered(t *testing.T) {
 	for index := range 2 * protocol.MaxUploadedReceipts { // Their two uploads outlast the wait for a quorum.
 		queries = append(queries, client.Query{Key: fmt.Sprint("key", index)})
 	}
-	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	f.intercept(onRoute(protocol.RouteReport, failWith(protocol.CodeForbidden)), f.aggregators...)
 	must(c.GetMany(client.WithServer(f.ctx, fork.endpoint), queries))
 	f.intercept(onRoute(protocol.RouteReceipts, stallCall), f.aggregators...)
 	result := f.attest(c)
 	expectEqual(t, "covered by the aggregators", result.Covered && !result.Direct, true)
 
-	f.intercept(onRoute(protocol.RouteView, failWith(protocol.CodeForbidden)), f.aggregators...)
+	f.intercept(onRoute(protocol.RouteReport, failWith(protocol.CodeForbidden)), f.aggregators...)
 	expectError(t, c.Close(f.ctx), nil)
 	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("key0") >= 2, true)
 }
@@ -103,14 +103,36 @@ func TestReadOfAWithheldLogNeedsTwoRequestsPerWitness(t *testing.T) {
 	f := newFixture(t)
 	fork, c := f.startLargerFork(), f.newClient(client.Options{Confirmation: client.ConfirmationWait})
 	var requestCount atomic.Int32
-	f.intercept(onRoute(protocol.RouteView, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+	f.intercept(onRoute(protocol.RouteReport, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
 		requestCount.Add(1)
 		return answer()
 	}), f.aggregators...)
 	must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
-	var err error
 	if count := requestCount.Load(); count > maxRequestCount {
-		err = fmt.Errorf("one read has caused %d requests to the aggregators; expected at most %d", count, maxRequestCount)
+		t.Errorf("one read has caused %d requests to the aggregators; expected at most %d", count, maxRequestCount)
 	}
-	testutil.ExpectFailure(t, err)
+	expectEqual(t, "f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 2, true)
+}
+
+func TestReadOfAWithheldLogNeedsOneRequest(t *testing.T) {
+	f := newFixture(t)
+	fork, c := f.startLargerFork(), f.newClient(client.Options{Confirmation: client.ConfirmationWait})
+	f.change(func() { f.answersViews = true })
+	must(c.Get(client.WithServer(f.ctx, fork.endpoint), "alice/key"))
+	expectEqual(t, "request count", f.countCalls(protocol.RouteReport, f.aggregators...), 1)
+	expectEqual(t, "2f+1 aggregators have the receipt", f.countReceiptHolders("alice/key") >= 3, true)
+}
+
+func TestReadsPauseUntilTheReportIsAcknowledged(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.withholdsConfirmations = true })
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire})
+	for range 3 {
+		ctx, cancel := context.WithTimeout(f.ctx, 1200*time.Millisecond)
+		expectError(t, getError(c.Get(ctx, "key")), client.ErrUnconfirmed)
+		cancel()
+	}
+	expectEqual(t, "reads at the provider", f.countCalls(protocol.RouteRead, f.servers...), 1)
+	f.change(func() { f.withholdsConfirmations = false }) // The aggregators still refuse.
+	expectEqual(t, "confirmed", f.get(c, "key").Confirmed, true)
 }

@@ -27,7 +27,7 @@ func (c *Client) updateSession(event func(now time.Duration)) {
 // applyEffects starts a goroutine for each request of the core, wakes the finished calls and sets the timer.
 func (c *Client) applyEffects() {
 	effects := c.session.TakeEffects()
-	if len(effects.FinishedCalls) > 0 && c.callsFinished != nil {
+	if (len(effects.FinishedCalls) > 0 || effects.MayResumeReads) && c.callsFinished != nil {
 		close(c.callsFinished)
 		c.callsFinished = nil
 	}
@@ -37,8 +37,8 @@ func (c *Client) applyEffects() {
 	for _, query := range effects.ConfirmationQueries {
 		go c.queryConfirmation(c.log, query)
 	}
-	for _, query := range effects.ViewQueries {
-		go c.queryView(query)
+	for _, request := range effects.Reports {
+		go c.sendReport(request)
 	}
 	if effects.BoundaryQuery != nil {
 		go c.queryBoundary(c.log, effects.BoundaryQuery)
@@ -51,6 +51,14 @@ func (c *Client) applyEffects() {
 	}
 	c.setTimer(effects.TickAt)
 	c.recordConfirmedWrites()
+}
+
+// watchCalls returns a channel that is closed when a call finishes or paused reads may resume.
+func (c *Client) watchCalls() <-chan struct{} {
+	if c.callsFinished == nil {
+		c.callsFinished = make(chan struct{})
+	}
+	return c.callsFinished
 }
 
 func (c *Client) setTimer(tickAt time.Duration) {

@@ -23,7 +23,7 @@ func TestUnusableConfirmationIsReportedWhileTheValidatorsAreSilent(t *testing.T)
 			f.intercept(stallCall, f.validators...)
 			c := f.newClient(client.Options{})
 			go func() { _, _ = c.Get(f.ctx, "alice/key") }()
-			testutil.WaitUntil(t, 7*time.Second, "the view is reported", func() bool { return f.countCalls(protocol.RouteView, f.aggregators...) > 0 })
+			testutil.WaitUntil(t, 7*time.Second, "the view is reported", func() bool { return f.countCalls(protocol.RouteReport, f.aggregators...) > 0 })
 		})
 	}
 }

@@ -15,7 +15,7 @@ func TestReadOutlastsASuspensionOfCosigning(t *testing.T) {
 	f.change(func() { f.withholdsConfirmations, f.answersViews = true, true })
 	for _, aggregator := range f.aggregators {
 		var hasAnswered atomic.Bool // Only the first answer lacks the cosignature.
-		f.intercept(onRoute(protocol.RouteView, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		f.intercept(onRoute(protocol.RouteReport, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
 			response, err := answer()
 			if err != nil || hasAnswered.Swap(true) {
 				return response, err

@@ -36,7 +36,7 @@ var requestTypes = map[string]wire.Message{
 	api.RouteTakeover:     new(api.TakeoverRequest),
 	protocol.RouteRecords: new(protocol.RecordsRequest), protocol.RouteHolder: new(protocol.HolderRequest), protocol.RouteRecordsAt: new(protocol.RecordsAtRequest),
 	protocol.RouteAttest: new(protocol.Attestation), protocol.RouteRelayAttest: new(protocol.Attestation), protocol.RouteAttestBatch: new(protocol.AttestationBatch),
-	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), api.RouteCosign: new(api.CosignRequest),
+	protocol.RouteReceipts: new(protocol.ReceiptUpload), protocol.RouteView: new(protocol.ViewQuery), protocol.RouteReport: new(protocol.ViewReport), api.RouteCosign: new(api.CosignRequest),
 	api.RouteStage:         new(api.StageRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),

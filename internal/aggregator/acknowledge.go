@@ -65,6 +65,9 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err 
 	}
 	if err == nil && !submitted.isMatched() {
 		submitted.statuses, err = core.AcceptViews(submitted.attestation.Views)
+		if submitted.hasReceipts {
+			core.MarkReported(submitted.attestation.Views[0].TreeHead)
+		}
 	}
 	if err != nil || submitted.kind == kindViewQuery {
 		return err

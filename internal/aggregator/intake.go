@@ -75,6 +75,8 @@ type submission struct {
 	deadline    time.Time
 	// epoch and configurationSequence go into the acknowledgment.
 	epoch, configurationSequence uint64
+	// hasReceipts says that the view came in a report, whose receipts the core has.
+	hasReceipts bool
 	// isDurable says that a relayed attestation may be acknowledged.
 	isDurable bool
 }
@@ -97,6 +99,9 @@ type intake struct {
 	batchFilled                   chan struct{}      // signaled when received may hold fullBatchSize submissions
 	receivedBatches               chan []*submission // relayed batches that are verified as they are
 	waiting, checked              chan []*submission
+	// uploadSlots bounds the reports and queries whose receipts are being examined.
+	uploadSlots    chan struct{}
+	forwardedCount atomic.Int64
 	// awaitedUntil is the uptime until which a view query may wait for the replay.
 	awaitedUntil atomic.Int64
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.
@@ -109,8 +114,8 @@ func newIntake(a *aggregator) *intake {
 	const capacity = maxQueuedAttestations + maxQueuedViewQueries
 	return &intake{
 		receivedBatches: make(chan []*submission, maxQueuedAttestations/minSeparateBatchSize),
-		viewAnswers:     viewAnswers,
-		aggregator:      a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
+		viewAnswers:     viewAnswers, uploadSlots: make(chan struct{}, maxUploadCalls),
+		aggregator: a, received: make(chan *submission, capacity), batchFilled: make(chan struct{}, 1),
 		attestedViews: attestedViews, receivedQueries: make(chan *submission, maxQueuedViewQueries),
 		waiting: make(chan []*submission, capacity), checked: make(chan []*submission, capacity),
 	}
@@ -306,7 +311,7 @@ func (i *intake) routeBatch(batch []*submission) {
 		// Forged views cost nothing, so those far beyond the log may take only half of the attestations' queue.
 		count, limit := i.selectQueue(submitted)
 		mustWait := submitted.awaitedSize > size && (count.Load() <= limit/2 || submitted.awaitedSize <= size+maxAwaitedEntries)
-		// No replay covers more during one hold, and a victim sends its receipts only after the answer.
+		// No replay covers more during one hold, and a report is forwarded only after it.
 		mustWait = mustWait && (submitted.kind != kindViewQuery || submitted.awaitedSize <= size+2*protocol.MaxPageItems)
 		if mustWait {
 			submitted.deadline, waiting = deadline, append(waiting, submitted)

@@ -47,6 +47,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(api.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)
 	server.Handle(api.RouteStage, protocol.MaxMessageBytes, inbound.Blocking(a.handleStage))
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
+	server.Handle(protocol.RouteReport, maxUploadBytes, a.intake.newReportHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))
 	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)

@@ -23,6 +23,8 @@ const (
 
 var errJoinedViewQueries = protocol.Errorf(protocol.CodeOverloaded, "%d view queries wait for the answer to an equal one; retry later", maxJoinedViewQueries)
 
+var errUploadSlots = protocol.Errorf(protocol.CodeOverloaded, "%d uploads of receipts are running; retry later", maxUploadCalls)
+
 // viewAnswerKey holds everything on which the answer to a view query depends, except the evidence and which extension is cosigned.
 type viewAnswerKey struct {
 	view       protocol.TreeHead
@@ -41,21 +43,14 @@ func (i *intake) getViewAnswerKey(view protocol.TreeHead, status protocol.ViewSt
 	return key, peers
 }
 
-// viewCaller is a call that waits for the answer about its view.
-type viewCaller struct {
-	responder
-	omitsEvidence bool
+// viewResult is the signed answer about a view, without evidence.
+type viewResult struct {
+	viewAnswerKey
+	protocol.ViewAnswer
 }
 
-// sendViewAnswer adds the unsigned fields, from the latest state: the receipts of caller may have produced evidence.
-func (i *intake) sendViewAnswer(caller viewCaller, answer protocol.ViewAnswer) {
-	state, verdict := i.cosigning.Load(), i.lastVerdict.Load()
-	if !caller.omitsEvidence {
-		answer.Evidence = state.evidence
-	}
-	answer.IsStatusNormal = state.suspension.IsStatusNormal() && (verdict == nil || verdict.Outcome == protocol.Consistent)
-	caller.Respond(wire.Encode(&answer))
-}
+// viewCaller receives the result for a view, or the refusal. It must not block.
+type viewCaller func(viewResult, error)
 
 func (i *intake) isLogAwaited() bool { return int64(time.Since(i.startTime)) < i.awaitedUntil.Load() }
 
@@ -101,27 +96,26 @@ type viewResponder struct {
 // Fail implements responder.
 func (r viewResponder) Fail(err error) {
 	for _, caller := range r.callers.takeCallers(r.view) {
-		caller.Fail(err)
+		caller(viewResult{}, err)
 	}
 }
 
-// newViewHandler decodes a query on the connection's goroutine only if it has no receipts.
+// newViewHandler serves the clients of the third release, which send receipts only after an answer. It decodes a query on the connection's goroutine only if it has no receipts.
 func (i *intake) newViewHandler() inbound.Handler {
-	uploadSlots := make(chan struct{}, maxUploadCalls)
 	return func(call *inbound.Call) {
 		if len(call.Request) <= maxBareQueryBytes {
 			i.handleViewQuery(call)
 			return
 		}
 		select {
-		case uploadSlots <- struct{}{}:
+		case i.uploadSlots <- struct{}{}:
 			// The slot is free while the view waits for the replay. Otherwise cheap queries could keep a victim's receipts out.
 			i.goroutines.Go(func() {
-				defer func() { <-uploadSlots }()
+				defer func() { <-i.uploadSlots }()
 				i.handleViewQuery(call)
 			})
 		default:
-			call.Fail(protocol.Errorf(protocol.CodeOverloaded, "%d uploads of receipts are running; retry later", maxUploadCalls))
+			call.Fail(errUploadSlots)
 		}
 	}
 }
@@ -153,44 +147,69 @@ func (i *intake) handleViewQuery(call *inbound.Call) {
 	i.enqueueViewQuery(call, &query)
 }
 
-// enqueueViewQuery answers from the cache, or passes the view through the intake like that of an attestation.
 func (i *intake) enqueueViewQuery(call responder, query *protocol.ViewQuery) {
-	caller, state := viewCaller{call, query.OmitsEvidence}, i.cosigning.Load()
+	if err := i.checkViewQuery(query.Log, query.View); err != nil {
+		call.Fail(err)
+		return
+	}
+	omitsEvidence := query.OmitsEvidence
+	i.enqueueView(query.View, false, func(result viewResult, err error) {
+		if err != nil {
+			call.Fail(err)
+			return
+		}
+		state, verdict := i.cosigning.Load(), i.lastVerdict.Load()
+		if !omitsEvidence {
+			result.Evidence = state.evidence
+		}
+		result.IsStatusNormal = state.suspension.IsStatusNormal() && (verdict == nil || verdict.Outcome == protocol.Consistent)
+		call.Respond(wire.Encode(&result.ViewAnswer))
+	})
+}
+
+func (i *intake) checkViewQuery(log protocol.Hash, view protocol.Checkpoint) error {
+	if i.metrics.viewQueries.Inc(); log != i.identity.ID || view.Size == 0 {
+		return protocol.Errorf(protocol.CodeInvalid, "view has size %d in log %s; expected a positive size in log %s", view.Size, log, i.identity.ID)
+	}
+	return nil
+}
+
+// enqueueView answers from the cache, or passes the view through the intake like that of an attestation.
+// hasReceipts says that the core already has the view's receipts.
+func (i *intake) enqueueView(view protocol.Checkpoint, hasReceipts bool, caller viewCaller) {
 	expectedStatus := protocol.ViewMatched
-	if query.View.Size > i.log.Size() {
+	if view.Size > i.log.Size() {
 		expectedStatus = protocol.ViewUnknown
 		i.awaitedUntil.Store(int64(time.Since(i.startTime) + unknownViewTimeout))
 	}
-	key, _ := i.getViewAnswerKey(query.View.TreeHead, expectedStatus, state)
-	if query.Log != i.identity.ID || query.View.Size == 0 {
-		call.Fail(protocol.Errorf(protocol.CodeInvalid, "view has size %d in log %s; expected a positive size in log %s", query.View.Size, query.Log, i.identity.ID))
-	} else if answer, found := i.viewAnswers.Peek(key); found {
-		i.sendViewAnswer(caller, answer)
-	} else if isFirst, err := i.viewCallers.addCaller(query.View, caller); err != nil {
-		call.Fail(err)
+	key, _ := i.getViewAnswerKey(view.TreeHead, expectedStatus, i.cosigning.Load())
+	if answer, found := i.viewAnswers.Peek(key); found {
+		caller(viewResult{key, answer}, nil)
+	} else if isFirst, err := i.viewCallers.addCaller(view, caller); err != nil {
+		caller(viewResult{}, err)
 	} else if isFirst {
 		i.enqueueSubmission(&submission{
-			call: viewResponder{callers: &i.viewCallers, view: query.View}, kind: kindViewQuery, attestation: protocol.Attestation{Views: []protocol.Checkpoint{query.View}},
+			call: viewResponder{callers: &i.viewCallers, view: view}, kind: kindViewQuery, hasReceipts: hasReceipts,
+			attestation: protocol.Attestation{Views: []protocol.Checkpoint{view}},
 		})
 	}
-	i.metrics.viewQueries.Inc()
 }
 
 // answerViewQuery is called once the view is durable. state is that of the step which compared it.
 func (i *intake) answerViewQuery(submitted *submission, state *cosigningState) {
 	i.goroutines.Go(func() {
 		view := submitted.attestation.Views[0]
-		answer := i.buildViewAnswer(view.TreeHead, submitted.statuses[0], state)
+		result := i.buildViewAnswer(view.TreeHead, submitted.statuses[0], state)
 		callers := i.viewCallers.takeCallers(view)
 		i.queuedQueryCount.Add(-1)
 		for _, caller := range callers {
-			i.sendViewAnswer(caller, answer)
+			caller(result, nil)
 		}
 	})
 }
 
 // buildViewAnswer may wait for the peers' cosignatures. The answer has no evidence.
-func (i *intake) buildViewAnswer(view protocol.TreeHead, status protocol.ViewStatus, state *cosigningState) protocol.ViewAnswer {
+func (i *intake) buildViewAnswer(view protocol.TreeHead, status protocol.ViewStatus, state *cosigningState) viewResult {
 	key, peers := i.getViewAnswerKey(view, status, state)
 	if key.isCosigned && !key.isConfirmed {
 		i.collectCosignatures(state.membership, view.Size)
@@ -198,12 +217,12 @@ func (i *intake) buildViewAnswer(view protocol.TreeHead, status protocol.ViewSta
 	}
 	answer, found := i.viewAnswers.Peek(key)
 	if found {
-		return answer
+		return viewResult{key, answer}
 	}
 	if answer = key.membership.SignViewAnswer(view, status, i.node.Key); key.isCosigned {
 		// It fails only if a snapshot has replaced the log since. The answer stands without it.
 		answer.Confirmation, _ = protocol.NewDetachedConfirmation(view.Size, append([]protocol.Cosignature{*state.cosignature}, peers...), i.log.ReadNode)
 	}
 	i.viewAnswers.Add(key, answer)
-	return answer
+	return viewResult{key, answer}
 }

@@ -11,11 +11,11 @@ func TestQueriesForOneViewLeaveRoomForAnother(t *testing.T) {
 	popular, victim := protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 1}}, protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 2}}
 	for range 2 {
 		for index := range maxJoinedViewQueries + 2 {
-			if isFirst, err := callers.addCaller(popular, viewCaller{}); isFirst != (index == 0) || (err != nil) != (index > maxJoinedViewQueries) {
+			if isFirst, err := callers.addCaller(popular, nil); isFirst != (index == 0) || (err != nil) != (index > maxJoinedViewQueries) {
 				t.Fatalf("query %d starts a submission: %t, with error %v", index, isFirst, err)
 			}
 		}
-		if isFirst, err := callers.addCaller(victim, viewCaller{}); !isFirst || err != nil {
+		if isFirst, err := callers.addCaller(victim, nil); !isFirst || err != nil {
 			t.Fatalf("another view starts a submission: %t, with error %v; expected true", isFirst, err)
 		}
 		if count := len(callers.takeCallers(popular)) + len(callers.takeCallers(victim)); count != maxJoinedViewQueries+2 {

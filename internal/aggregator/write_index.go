@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"errors"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -104,12 +105,14 @@ func (a *aggregator) newCoreLog() audit.Log { return indexedLog{a.log, a.writes,
 
 // newUploadLog returns the log for the goroutine of an upload, which waits for each lookup.
 func (a *aggregator) newUploadLog() audit.Log {
-	return uploadLog{indexedLog{a.log, a.writes, func(lookup writeLookup) writeLocation { return a.writes.awaitLookup(a.ctx, lookup) }}, a}
+	return uploadLog{indexedLog{a.log, a.writes, func(lookup writeLookup) writeLocation { return a.writes.awaitLookup(a.ctx, lookup) }}, a, time.Now().Add(entriesTimeout)}
 }
 
 type uploadLog struct {
 	indexedLog
 	aggregator *aggregator
+	// deadline ends all waits for a checkpoint, which the server can withhold.
+	deadline time.Time
 }
 
 // ObserveState implements audit.Log.
@@ -117,7 +120,9 @@ func (l uploadLog) ObserveState(key string) (*protocol.Observation, error) {
 	if observation, err := l.indexedLog.ObserveState(key); !errors.Is(err, audit.ErrLookupPending) {
 		return observation, err
 	}
-	l.aggregator.waitForEntry(l.aggregator.ctx, l.Size()-1, false)
+	ctx, cancel := context.WithDeadline(l.aggregator.ctx, l.deadline)
+	defer cancel()
+	l.aggregator.waitForEntry(ctx, l.Size()-1, false)
 	return l.indexedLog.ObserveState(key)
 }
 

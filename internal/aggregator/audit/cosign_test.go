@@ -71,6 +71,7 @@ func TestEvidenceSuspendsPermanently(t *testing.T) {
 	c.appendTicks(2)
 	c.attestView(view, 0)
 	c.requireSuspension(c.members[0], audit.SuspensionMissingView)
+	c.members[0].core.MarkReported(view.TreeHead)
 	c.advanceTime(100)
 	c.requireSuspension(c.members[1], audit.SuspensionEvidence)
 	c.finishEpoch(9)

@@ -10,10 +10,10 @@ import (
 const (
 	// maxEvidenceBytes leaves room for the other fields of a transaction.
 	maxEvidenceBytes = protocol.MaxTransactionBytes - 256
-	// receiptTimeoutMillis is how long the first evidence waits for the receipts that name the key.
-	receiptTimeoutMillis = 100
+	// receiptTimeoutMillis is how long the first evidence waits for the receipts that name the key. They follow an attestation's acknowledgment by a round trip.
+	receiptTimeoutMillis = 1000
 	// deferredTimeoutMillis is added once if the log is already convicted and once if a peer
-	// has the client or a lookup is pending, since evidence without receipts is then probably a second conviction for one cheat.
+	// has the client or receipts may still name a key, since evidence without receipts is then probably a second conviction for one cheat.
 	deferredTimeoutMillis = 400
 	// relayDelayBlocks is how long others' evidence is left to its author.
 	relayDelayBlocks = 2
@@ -131,11 +131,14 @@ func (c *Core) addConflictEvidence() {
 		if !held.isConflicting || held.hasEvidence || !c.hasEvidenceCapacity(false) {
 			continue
 		}
-		dueMillis := held.addedMillis + receiptTimeoutMillis
+		dueMillis := held.addedMillis
+		if !held.isReported {
+			dueMillis += receiptTimeoutMillis
+		}
 		if c.isConvicted() {
 			dueMillis += deferredTimeoutMillis
 		}
-		if !held.isAttested || slices.ContainsFunc(c.receipts.uploads, func(upload *pendingReceipts) bool { return upload.isLookupPending }) {
+		if !held.isAttested || slices.ContainsFunc(c.receipts.uploads, func(upload *pendingReceipts) bool { return upload.isLookupPending || upload.isConflicting }) {
 			dueMillis += deferredTimeoutMillis
 		}
 		if c.nowMillis < dueMillis || !c.reserveEvidence(held) {

@@ -145,12 +145,24 @@ func TestLateReceiptsFollowBareEvidence(t *testing.T) {
 	if status := c.attestView(observations[0].Checkpoint, 0); status != protocol.ViewConflicting {
 		t.Fatalf("status is %s; expected conflicting", status)
 	}
-	c.advanceTime(100)
+	c.advanceTime(1000)
 	c.runBlocks(c.genesis.Ledger.ConfirmationDepth + 1)
 	c.requireEvidence("equivocation")
 	c.uploadReceipts(observations, 0)
 	c.finishEpoch(0)
 	c.requireEvidence("equivocation", "equivocation key 1 2")
+}
+
+func TestReceiptsThatFollowTheirViewByRoundTripsCauseOneConviction(t *testing.T) {
+	c := newCluster(t, 0)
+	observations := readKeys(c.server.Fork(), "key")
+	writeKey(c.server, "key", "revoked")
+	c.advanceTime(0)
+	c.attestView(observations[0].Checkpoint, 0)
+	c.advanceTime(900)
+	c.uploadReceipts(observations, 0)
+	c.finishEpoch(0)
+	c.requireEvidence("equivocation key 1 2")
 }
 
 func TestEachCheatGetsOneConviction(t *testing.T) {

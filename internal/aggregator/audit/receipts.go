@@ -28,6 +28,18 @@ func (r *Receipts) Code(c *wire.Codec) {
 	wire.List(c, &r.Views, protocol.MaxViews)
 }
 
+// DecodeReportedReceipts returns the unverified receipts of report, or CodeInvalid.
+func DecodeReportedReceipts(report *protocol.ViewReport) (*Receipts, error) {
+	receipts := &Receipts{Views: []protocol.Checkpoint{report.View}}
+	receipts.Observations = make([]protocol.Observation, len(report.Receipts))
+	for index, encoded := range report.Receipts {
+		if err := wire.Decode(encoded, &receipts.Observations[index]); err != nil {
+			return nil, protocol.Errorf(protocol.CodeInvalid, "receipt %d: %v", index, err)
+		}
+	}
+	return receipts, nil
+}
+
 // ListViewsNeedingReceipts returns the views for which a client is asked to upload its receipts.
 // No budget applies, because the server could use it up before its victim attests.
 func ListViewsNeedingReceipts(views []protocol.Checkpoint, statuses []protocol.ViewStatus) (needing []protocol.Checkpoint) {
@@ -159,6 +171,12 @@ func (c *Core) AddReceipts(receipts *Receipts) error {
 	if pending != nil && (c.log.Size >= c.log.Proposal.Head.Size || pending.isConflicting) && len(c.effects.Gossip.Receipts) < maxGossipReceipts {
 		c.effects.Gossip.Receipts = append(c.effects.Gossip.Receipts, *receipts)
 	}
+	return err
+}
+
+// AddReportedReceipts is AddReceipts without gossip, for a report, which reaches every member.
+func (c *Core) AddReportedReceipts(receipts *Receipts) error {
+	_, err := c.addReceipts(receipts)
 	return err
 }
 

@@ -22,6 +22,8 @@ type view struct {
 	hasEvidence bool
 
 	isConflicting bool
+	// isReported says that the client's receipts have arrived.
+	isReported bool
 	// isCompared says that the log has reached its size.
 	isCompared      bool
 	addedMillis     uint64
@@ -264,6 +266,13 @@ func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, 
 		}
 	}
 	return statuses, nil
+}
+
+// MarkReported records that the accepted view with head came with its receipts, so that its evidence waits for no others.
+func (c *Core) MarkReported(head protocol.TreeHead) {
+	if index, found := c.findView(head); found {
+		c.views[index].isReported = true
+	}
 }
 
 // refreshLog reads the log's status and resolves the views that it contains.

@@ -34,7 +34,7 @@ func TestRelayCoversOnlyAMatchedQuorum(t *testing.T) {
 	}
 }
 
-func TestStalledRelayDoesNotDelayTheViewQueryOfAClosingClient(t *testing.T) {
+func TestStalledRelayDoesNotDelayTheReportOfAClosingClient(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	h.readConfirmed()
 	h.readKey(session.PolicyBackground, "key")
@@ -42,7 +42,7 @@ func TestStalledRelayDoesNotDelayTheViewQueryOfAClosingClient(t *testing.T) {
 	h.Close()
 	h.sealSession()
 	h.advanceClock(protocol.ViewQueryDeadline - time.Second)
-	expectEqual(t, "offered key", h.listOfferedKeys(takeFirst(t, &h.requests.ViewQueries))[0], "key")
+	expectEqual(t, "offered key", h.listOfferedKeys(h.takeReport())[0], "key")
 }
 
 func TestPostedAttestationIsRetriedUntilItIsCovered(t *testing.T) {

@@ -79,6 +79,9 @@ func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool, queries
 	if err := c.CheckOperation(); err != nil {
 		return nil, err
 	}
+	if policy == PolicyRequire && !isWrite && c.areReadsPaused(now) {
+		return nil, ErrReadsPaused
+	}
 	s := &c.confirmation
 	c.checkGenesisStatus(now)
 	keepsReceipts := c.config.MaxReceipts >= 0
@@ -170,7 +173,7 @@ func (c *Core) startSteps(now time.Duration, call *Call) {
 	}
 	// After a violation such a call does not wait, but a further violation is reported as soon as the first.
 	if c.mustWait(call) || (call.policy == PolicyWait && c.state.Violation != "") {
-		call.view.queryAt = now
+		call.view.reportAt = now
 	}
 	c.startDueQueries(now)
 }
@@ -182,7 +185,7 @@ func (c *Core) recordRejection(now time.Duration, call *Call) error {
 		c.unlinkConflicts(call.checkpoint, call.proven)
 		c.addUnlinkedView(call.checkpoint)
 		c.state.Views = c.state.Views.withoutFrontiers()
-		c.addPendingView(now, call, nil).queryAt = now
+		c.addPendingView(now, call, nil).reportAt = now
 		c.startDueQueries(now)
 	}
 	err := fmt.Errorf("%w: %s", clienterror.ErrRejected, call.rejection.Error())

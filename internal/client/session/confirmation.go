@@ -1,7 +1,6 @@
 package session
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ type confirmationStep uint8
 const (
 	// stepIdle has made no request, so a view that extends this one replaces it.
 	stepIdle confirmationStep = iota
-	// stepProvider has asked the provider. The ViewQuery follows at queryAt, whatever the provider does.
+	// stepProvider has asked the provider. The report follows at reportAt, whatever the provider does.
 	stepProvider
 	stepAggregators
 	stepStatus
@@ -24,13 +23,7 @@ const (
 	stepConfirmed
 )
 
-const (
-	noOperation = wire.MaxUint
-	// A ViewQuery that has not brought its view and receipts to an honest aggregator is repeated after a delay that doubles.
-	// Otherwise a short overload or loss of signal would delay a conviction until the attestation.
-	maxViewQueryRepeats = 4
-	firstRepeatDelay    = 500 * time.Millisecond
-)
+const noOperation = wire.MaxUint
 
 // pendingView is a view without a confirmation. It stands for every earlier one that it is proven to extend.
 type pendingView struct {
@@ -41,27 +34,21 @@ type pendingView struct {
 	firstOperation uint64
 	// receivedAt is the time of the earliest of those operations.
 	receivedAt time.Duration
-	// providerAt and queryAt are the times of the ConfirmationQuery and of the ViewQuery.
-	providerAt, queryAt time.Duration
-	// queriedSequence is that of the configuration whose aggregators the ViewQuery asked.
-	queriedSequence uint64
-	origin          callOrigin
-	step            confirmationStep
+	// providerAt and reportAt are the times of the ConfirmationQuery and of the report.
+	providerAt, reportAt time.Duration
+	// reportedSequence is that of the configuration whose aggregators got the report.
+	reportedSequence uint64
+	// reports are the latest ones. Together they have the receipts that no earlier one has delivered.
+	reports []*report
+	origin  callOrigin
+	step    confirmationStep
 	// isAdopted says that f+1 aggregators, and so an honest one, have the view.
 	isAdopted bool
-	// acceptsSampledStatus says that f+1 aggregators have set IsStatusNormal. So an honest
-	// one is in force and has read the same ledger, and the validators can add little. It is also set in an overload
-	// of the aggregators, which must not spread to the ledger, but not for a session's first call: the provider can cause one.
-	acceptsSampledStatus bool
-	// mayReturnUnconfirmed says that a call under the view lacks PolicyRequire. The status then decides whether it returns a value, so no sample suffices.
-	mayReturnUnconfirmed bool
-	// remainingRepeats, unless it is 0, makes a view at stepStatus or stepEnded repeat its ViewQuery at queryAt.
-	remainingRepeats uint8
 	// retryAt is the time of the next retry at stepEnded, if a call still waits, and retryCount the number of earlier ones.
 	retryAt    time.Duration
 	retryCount uint
-	// isRequired is that of ViewQuery.
-	isRequired bool
+	// isAwaited says that a call has waited for the view, and isRequired that one has PolicyRequire.
+	isAwaited, isRequired bool
 	// err fails the calls that wait at stepEnded.
 	err error
 }
@@ -80,13 +67,10 @@ type confirmationState struct {
 	// readsEstablishedUntil is 0 until the steps have ended without an error for a read of this session, and then the time at which an idle
 	// session expires. A write sets only writesEstablishedUntil: its response has no nonce, so it and its confirmation may be old.
 	readsEstablishedUntil, writesEstablishedUntil time.Duration
-	// lacksQuorum says that fewer than 2f+1 aggregators answered the latest ViewQuery, and that nothing was confirmed since.
+	// lacksQuorum says that fewer than 2f+1 aggregators signed the latest report, and that nothing was confirmed since.
 	lacksQuorum bool
-	nextQueryAt time.Duration
 
 	isQueryingStatus, isAwaitingFirstStatus bool
-	// isStatusSampled is Effects.IsStatusSampled of the latest query, and hasSampledStatus that of the latest result.
-	isStatusSampled, hasSampledStatus bool
 	// deferredResults wait for the first status, because the aggregators of the genesis file may have been replaced.
 	deferredResults []func(now time.Duration)
 	// statusErr is the result of the latest status query, which is reused until statusExpiresAt.
@@ -99,11 +83,11 @@ type confirmationState struct {
 // addPendingView records that the checkpoint of call, which extends prefixes, needs a confirmation.
 func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol.Checkpoint) *pendingView {
 	s, limits, head := &c.confirmation, c.config.Limits, call.checkpoint.TreeHead
-	jitter := limits.MaxJitter * time.Duration(c.config.GenerateHash()[0]) / 256
+	jitter := c.drawDuration(limits.MaxJitter)
 	added := &pendingView{
 		checkpoint: call.checkpoint, extension: head, origin: call.origin, firstOperation: noOperation,
-		isRequired: call.policy == PolicyRequire, mayReturnUnconfirmed: call.policy != PolicyRequire,
-		receivedAt: now, providerAt: now + limits.ConfirmationDelay + jitter, queryAt: now + limits.ViewQueryDelay + jitter,
+		isRequired: call.policy == PolicyRequire, isAwaited: call.rejection == nil && c.mustWait(call),
+		receivedAt: now, providerAt: now + limits.ConfirmationDelay + jitter, reportAt: now + limits.ReportDelay + jitter,
 	}
 	if call.rejection == nil {
 		_, _, added.firstOperation = c.GetOperationRange()
@@ -113,9 +97,11 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 			return false
 		}
 		if view.extension = head; view.step == stepIdle {
-			added.providerAt, added.queryAt = min(added.providerAt, view.providerAt), min(added.queryAt, view.queryAt)
+			added.providerAt, added.reportAt = min(added.providerAt, view.providerAt), min(added.reportAt, view.reportAt)
 		} else if view.step != stepEnded {
 			return false
+		} else if view.hasOpenReport() {
+			added.reportAt = min(added.reportAt, max(now, c.reporter.repeatAt))
 		}
 		c.replaceView(view, added)
 		return true
@@ -134,7 +120,8 @@ func (c *Core) replaceView(view, replacement *pendingView) {
 	replacement.receivedAt = min(replacement.receivedAt, view.receivedAt)
 	replacement.firstOperation = min(replacement.firstOperation, view.firstOperation)
 	replacement.isRequired = replacement.isRequired || view.isRequired
-	replacement.mayReturnUnconfirmed = replacement.mayReturnUnconfirmed || (view.mayReturnUnconfirmed && view.step != stepEnded)
+	replacement.isAwaited = replacement.isAwaited || c.isAwaited(view)
+	view.dropReports()
 	for index := range c.receipts {
 		if c.receipts[index].view == view {
 			c.receipts[index].view = replacement
@@ -187,36 +174,47 @@ func (s *confirmationState) resetEstablishment() {
 
 // endView leaves view unconfirmed. After an error, calls wait again under every policy.
 func (c *Core) endView(now time.Duration, view *pendingView, err error) {
-	if view.step != stepStatus {
-		view.scheduleRepeat(now)
-	}
 	view.retryAt = now + firstRepeatDelay
 	if view.step, view.err = stepEnded, err; err != nil {
 		c.confirmation.resetEstablishment()
-	} else if !view.acceptsSampledStatus {
+	} else {
 		c.establishSession(now, view.origin)
 	}
 }
 
-func (v *pendingView) scheduleRepeat(now time.Duration) {
-	v.queryAt = now + firstRepeatDelay<<(maxViewQueryRepeats-v.remainingRepeats)
+// awaitsReport reports whether a report is due at reportAt.
+func (v *pendingView) awaitsReport() bool {
+	return v.step <= stepProvider || (v.step == stepEnded && v.retryCount > 0 && v.reportAt != Never)
 }
 
-// awaitsViewQuery reports whether a ViewQuery is due at queryAt.
-func (v *pendingView) awaitsViewQuery() bool {
-	return v.step <= stepProvider || v.hasRepeats()
+func (v *pendingView) hasOpenReport() bool { return slices.ContainsFunc(v.reports, (*report).isOpen) }
+
+// dropReports ends the repeats. Answers in flight still count as confirmations and as evidence.
+func (v *pendingView) dropReports() {
+	for _, sent := range v.reports {
+		sent.view = nil
+	}
+	v.reports = nil
 }
 
-// hasRepeats does not depend on the status query, so that slow validators delay no conviction.
-func (v *pendingView) hasRepeats() bool {
-	return (v.step == stepStatus || v.step == stepEnded) && v.remainingRepeats > 0
+// restartReport takes the view to the aggregators again, because others are in force.
+func (v *pendingView) restartReport(now time.Duration) {
+	if v.dropReports(); v.step != stepConfirmed {
+		v.step, v.reportAt = stepProvider, now
+	}
+}
+
+// stopSteps leaves the view unconfirmed.
+func (v *pendingView) stopSteps() {
+	v.dropReports()
+	v.step, v.reportAt = stepEnded, Never
 }
 
 // stopConfirming takes no further step for the selected views, unless a call waits for them.
 func (c *Core) stopConfirming(isSelected func(*pendingView) bool) {
 	for _, view := range c.confirmation.views {
 		if isSelected(view) && !c.isAwaited(view) {
-			view.step, view.remainingRepeats = stepEnded, 0
+			view.stopSteps()
 		}
 	}
 	c.releaseViews()
@@ -225,12 +223,13 @@ func (c *Core) stopConfirming(isSelected func(*pendingView) bool) {
 // releaseViews finishes the calls that need not wait any longer, and removes the receipts and views that have no further use.
 func (c *Core) releaseViews() {
 	c.finishCalls()
+	c.removeClosedReports()
 	c.removeReceipts(func(r receipt) bool {
 		return r.view.step == stepConfirmed || (r.view.step == stepEnded && r.isAttested)
 	})
 	s := &c.confirmation
 	s.views = deleteAndRelease(s.views, func(view *pendingView) bool {
-		if view.step != stepEnded || view.remainingRepeats > 0 || containsHead(c.state.Views.checkpoints, view.extension) || c.isAwaited(view) {
+		if view.step != stepEnded || view.hasOpenReport() || containsHead(c.state.Views.checkpoints, view.extension) || c.isAwaited(view) {
 			return view.step == stepConfirmed
 		}
 		s.firstUnconfirmable = min(s.firstUnconfirmable, view.firstOperation)
@@ -249,13 +248,10 @@ func (c *Core) GetConfirmedOperation() uint64 {
 
 // getConfirmationTime returns when startDueQueries has work next.
 func (c *Core) getConfirmationTime() time.Duration {
-	earliest := c.getRetryTime()
+	earliest := min(c.getRetryTime(), c.getReportTime())
 	for _, view := range c.confirmation.views {
 		if view.step == stepIdle {
 			earliest = min(earliest, view.providerAt)
-		}
-		if view.awaitsViewQuery() {
-			earliest = min(earliest, max(view.queryAt, c.confirmation.nextQueryAt))
 		}
 	}
 	return earliest
@@ -263,21 +259,9 @@ func (c *Core) getConfirmationTime() time.Duration {
 
 func (c *Core) startDueQueries(now time.Duration) {
 	c.startDueRetries(now)
-	s := &c.confirmation
-	mayQuery := now >= s.nextQueryAt
-	for _, view := range s.views {
-		switch {
-		case view.awaitsViewQuery() && now >= view.queryAt && mayQuery:
-			query := &ViewQuery{Cosigners: c.log.GetCosigners(), View: view.checkpoint, view: view}
-			query.receipts = c.offerReceipts(view, query.Cosigners.ConfigurationSequence)
-			query.FollowsViolation = c.state.Violation != "" && c.config.ContinueAfterViolation
-			query.IsRequired = view.isRequired
-			if view.queryAt = Never; !view.hasRepeats() {
-				view.step, view.queriedSequence, view.remainingRepeats = stepAggregators, query.Cosigners.ConfigurationSequence, maxViewQueryRepeats
-			}
-			s.nextQueryAt = now + c.config.Limits.ViewQueryInterval
-			c.getEffects().ViewQueries = append(c.getEffects().ViewQueries, query)
-		case view.step == stepIdle && now >= view.providerAt:
+	c.advanceReports(now)
+	for _, view := range c.confirmation.views {
+		if view.step == stepIdle && now >= view.providerAt {
 			view.step = stepProvider
 			query := &ConfirmationQuery{Log: c.log, View: view.checkpoint.TreeHead, view: view}
 			c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, query)
@@ -295,64 +279,8 @@ func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQue
 		c.confirmViews(now, query.View, nil)
 		return
 	}
-	if query.view != nil { // A retry has none, because the backoff decides when it asks the aggregators.
-		query.view.queryAt = min(query.view.queryAt, now)
+	if query.view != nil && query.view.step == stepProvider { // A retry has none, because the backoff decides when it asks the aggregators.
+		query.view.reportAt = min(query.view.reportAt, now)
 	}
 	c.startDueQueries(now)
-}
-
-// FinishViewQuery ends query with the verified answers so far: when they are complete, when no aggregator is left, or at the timeout.
-func (c *Core) FinishViewQuery(now time.Duration, query *ViewQuery, answers []ViewAnswer) {
-	if query.Cosigners.Log.ID != c.log.ID {
-		return
-	}
-	s, view, tally := &c.confirmation, query.view, query.countAnswers(answers)
-	// A result that trusts no aggregator needs no status, so slow validators do not delay the repeat.
-	if s.isAwaitingFirstStatus && tally.trustsAggregators() {
-		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.FinishViewQuery(now, query, answers) })
-		return
-	}
-	if !c.log.isCosigning(query.Cosigners.ConfigurationSequence) {
-		tally = answerSummary{hasEvidence: tally.hasEvidence}
-	}
-	if tally.isConflicting {
-		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", query.View.Size))
-		if containsHead(c.state.Views.checkpoints, query.View.TreeHead) { // The server could never extend it.
-			c.addUnlinkedView(query.View)
-			c.state.Views, c.isStateChanged = c.state.Views.remove(query.View), true
-		}
-	}
-	if tally.hasEvidence {
-		c.RecordViolation("an aggregator holds valid evidence against it")
-	}
-	if tally.isConfirmed {
-		c.confirmViews(now, query.View.TreeHead, nil)
-	}
-	c.recordOffer(now, query, tally.hasReceipts, tally.isConfirmed || (c.state.Violation != "" && query.IsComplete(answers)))
-	if view.step == stepAggregators {
-		s.lacksQuorum, view.isAdopted, view.step = !tally.hasQuorum, tally.isAdopted, stepStatus
-		view.scheduleRepeat(now)
-		view.acceptsSampledStatus = (tally.isStatusNormal || (query.IsOverloaded && !tally.isAdopted && s.isEstablished(now, false))) && c.log.IsChecked && !view.mayReturnUnconfirmed
-		switch {
-		case c.state.Violation != "":
-			c.endView(now, view, nil)
-		case (s.statusErr == nil || view.isAdopted || now < s.statusRetryAt) && now < s.statusExpiresAt && (view.acceptsSampledStatus || !s.hasSampledStatus):
-			c.applyStatus(now, view)
-		default:
-			c.startStatusQuery(view.acceptsSampledStatus)
-		}
-	}
-	c.evictReceipts()
-	c.releaseViews()
-}
-
-// recordOffer ends the repeats of query if no aggregator needs it any more, and otherwise plans the next.
-func (c *Core) recordOffer(now time.Duration, query *ViewQuery, isUploaded, isDecided bool) {
-	if view := query.view; isUploaded || isDecided {
-		view.remainingRepeats = 0
-		c.markDelivered(query, isUploaded)
-	} else if view.hasRepeats() {
-		view.remainingRepeats--
-		view.scheduleRepeat(now)
-	}
 }

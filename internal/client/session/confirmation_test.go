@@ -47,7 +47,7 @@ func TestFirstCallOfASessionTakesEveryStep(t *testing.T) {
 			t.Run(fmt.Sprint(name, "/", policy), func(t *testing.T) {
 				h := newHarness(t, manualConfig)
 				call := h.readKey(policy, "key")
-				h.answerViewQuery(test.answers...)
+				h.answerReport(test.answers...)
 				expectEqual(t, "outcome before the status", describeOutcome(call), "waiting")
 				h.answerStatusQuery(test.facts, test.statusErr)
 				expected := test.expected
@@ -68,7 +68,7 @@ func TestBackgroundCallWaitsAgain(t *testing.T) {
 		"after a restart":      (*harness).restartCore,
 		"after a failed check": func(h *harness) {
 			h.advanceClock(protocol.ViewQueryDeadline)
-			h.answerViewQuery()
+			h.answerReport()
 			h.answerStatusQuery(session.LogFacts{}, errTimeout)
 		},
 		"after a late confirmation of the previous session": func(h *harness) {
@@ -98,7 +98,7 @@ func TestBackgroundCallWaitsAgain(t *testing.T) {
 	}
 }
 
-// The provider stalls every ConfirmationQuery and the aggregators every ViewQuery, while reads continue.
+// The provider stalls every ConfirmationQuery, and the aggregators lack every view, while reads continue.
 func TestEveryReceiptIsOfferedWithinTheDeadline(t *testing.T) {
 	for _, interval := range []time.Duration{3 * time.Millisecond, 70 * time.Millisecond, 900 * time.Millisecond} {
 		h := newHarness(t, manualConfig)
@@ -109,9 +109,13 @@ func TestEveryReceiptIsOfferedWithinTheDeadline(t *testing.T) {
 				h.readKey(session.PolicyBackground, key)
 				unoffered[key] = h.now
 			}
-			for ; len(h.collectRequests().ViewQueries) > 0; queryCount++ {
-				for _, key := range h.listOfferedKeys(takeFirst(t, &h.requests.ViewQueries)) {
+			for ; len(h.collectRequests().Reports) > 0; queryCount++ {
+				request := h.takeReport()
+				for _, key := range h.listOfferedKeys(request) {
 					delete(unoffered, key)
+				}
+				if h.finishReport(request, buildAnswer(request, unknownQuorum...)); len(request.Message.Receipts) == protocol.MaxUploadedReceipts {
+					queryCount-- // The next request has the same view.
 				}
 			}
 			for key, readAt := range unoffered {
@@ -142,7 +146,7 @@ func TestProvidersConfirmationCoversEarlierViews(t *testing.T) {
 	h.readConfirmed()
 	expectEqual(t, "confirmed operation", h.GetConfirmedOperation(), 6)
 	expectEqual(t, "next tick", h.collectRequests().TickAt, session.Never)
-	expectEqual(t, "view query count", len(h.requests.ViewQueries), 0)
+	expectEqual(t, "view query count", len(h.requests.Reports), 0)
 	h.restartCore()
 	expectEqual(t, "receipt count", len(h.sealSession()[0].Attestation.Receipts), 0)
 }
@@ -150,54 +154,13 @@ func TestProvidersConfirmationCoversEarlierViews(t *testing.T) {
 func TestWaitActsAsBackgroundWithoutAQuorum(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	h.readKey(session.PolicyWait, "key")
-	h.answerViewQuery(unknownQuorum[:2]...)
+	h.answerReport(unknownQuorum[:2]...)
 	h.answerStatusQuery(session.LogFacts{}, nil)
 	expectEqual(t, "outcome without a quorum", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
 	h.advanceClock(protocol.ViewQueryDeadline)
-	h.answerViewQuery(unknownQuorum...)
+	h.answerReport(unknownQuorum...)
 	expectEqual(t, "a recent status is queried again", h.collectRequests().QueryStatus, false)
 	expectEqual(t, "outcome with a quorum", describeOutcome(h.readKey(session.PolicyWait, "key")), "waiting")
-}
-
-func TestViewQueryEndsOnlyWithEnoughAnswers(t *testing.T) {
-	h := newHarness(t, manualConfig)
-	branch := h.log.Fork()
-	call := h.readKey(session.PolicyWait, "key")
-	query := takeFirst(t, &h.collectRequests().ViewQueries)
-	evidence := &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: branch.AppendTick(protocol.Hash{1}), Larger: query.View}}
-	addEvidence := func(answer *protocol.ViewAnswer) { answer.Evidence = evidence }
-	addFalseEvidence := func(answer *protocol.ViewAnswer) {
-		answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}
-	}
-	cosign := func(member int, cosigners ...int) session.ViewAnswer {
-		return h.verifyAnswer(query, member, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
-			answer.Confirmation = h.confirmView(query.View.TreeHead, cosigners...)
-		})
-	}
-	answer := func(member int, status protocol.ViewStatus) session.ViewAnswer {
-		return h.verifyAnswer(query, member, status, nil)
-	}
-	withEvidence := h.verifyAnswer(query, 0, protocol.ViewUnknown, addEvidence)
-	for name, test := range map[string]struct {
-		answers    []session.ViewAnswer
-		isComplete bool
-	}{
-		"whole confirmation":           {[]session.ViewAnswer{cosign(0, 1, 2, 3)}, true},
-		"joined confirmation":          {[]session.ViewAnswer{cosign(0, 0, 1), cosign(2, 2)}, true},
-		"one conflict, repeated":       {[]session.ViewAnswer{answer(0, protocol.ViewConflicting), answer(0, protocol.ViewConflicting)}, false},
-		"two conflicts":                {[]session.ViewAnswer{answer(0, protocol.ViewConflicting), answer(1, protocol.ViewConflicting)}, true},
-		"evidence from one":            {[]session.ViewAnswer{withEvidence}, false},
-		"evidence and a second":        {[]session.ViewAnswer{withEvidence, answer(1, protocol.ViewUnknown)}, true},
-		"invalid evidence":             {[]session.ViewAnswer{h.verifyAnswer(query, 0, protocol.ViewUnknown, addFalseEvidence), answer(1, protocol.ViewUnknown)}, false},
-		"quorum that cannot confirm":   {[]session.ViewAnswer{cosign(0, 0), answer(1, protocol.ViewUnknown), answer(2, protocol.ViewUnknown)}, true},
-		"the fourth can still confirm": {[]session.ViewAnswer{cosign(0, 0), cosign(1, 1), answer(2, protocol.ViewUnknown)}, false},
-	} {
-		expectEqual(t, name, query.IsComplete(test.answers), test.isComplete)
-	}
-	h.FinishViewQuery(h.now, query, []session.ViewAnswer{withEvidence})
-	expectError(t, call.Err, clienterror.ErrViolation)
-	h.restartCore()
-	expectError(t, h.CheckOperation(), clienterror.ErrViolation)
 }
 
 func TestClientWithoutStateChecksTheStatusInParallel(t *testing.T) {
@@ -218,11 +181,10 @@ func TestReplacedAggregatorsConfirmNothingAfterTheHandOver(t *testing.T) {
 	next := h.genesis.Log
 	next.Sequence, next.FirstEpoch = 1, 5
 	call := h.readKey(session.PolicyRequire, "key")
-	h.answerViewQuery()
+	h.answerReport()
 	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{}, []protocol.LogConfiguration{h.genesis.Log, next}))
 	h.answerStatusQuery(session.LogFacts{Epoch: 5}, nil)
-	h.advanceClock(session.DefaultLimits.ViewQueryInterval)
-	expectEqual(t, "sequence of the repeated query", takeFirst(t, &h.requests.ViewQueries).Cosigners.ConfigurationSequence, 1)
+	expectEqual(t, "sequence of the repeated query", h.takeReport().Cosigners.ConfigurationSequence, 1)
 	h.readConfirmed()
 	expectEqual(t, "outcome during the hand-over", describeOutcome(call), "confirmed")
 	h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{Epoch: 6}, nil))
@@ -235,7 +197,7 @@ func TestSuccessorEndsAWaitingCallAndItsViewIsAttested(t *testing.T) {
 	successor.Sequence, successor.Descriptor.Generation = 1, 1
 	h.UpdateLog(h.now, session.NewLogStatus(h.genesis.ID(), []protocol.LogConfiguration{successor}, nil))
 	expectError(t, call.Err, session.ErrLogReplaced)
-	h.answerViewQuery(protocol.ViewConflicting, protocol.ViewConflicting)
+	h.answerReport(protocol.ViewConflicting, protocol.ViewConflicting)
 	expectError(t, h.CheckOperation(), nil)
 	expectEqual(t, "attested view", h.StartDeliveries()[0].Attestation.Views[0], h.log.Checkpoint())
 }
@@ -246,7 +208,7 @@ func TestRejectedCheckpointGoesToTheAggregatorsAtOnce(t *testing.T) {
 	checkpoint := h.log.AppendTick(protocol.Hash{})
 	call.Reject(checkpoint, errTimeout)
 	expectError(t, h.ReceiveResponse(h.now, call), clienterror.ErrRejected)
-	expectEqual(t, "queried view", takeFirst(t, &h.collectRequests().ViewQueries).View, checkpoint)
+	expectEqual(t, "queried view", h.takeReport().Message.View, checkpoint)
 }
 
 func TestOfferedReceiptsAreBounded(t *testing.T) {
@@ -258,7 +220,7 @@ func TestOfferedReceiptsAreBounded(t *testing.T) {
 			h.readKey(session.PolicyBackground, key)
 		}
 		h.advanceClock(4 * time.Second)
-		if keys := h.listOfferedKeys(h.answerViewQuery(unknownQuorum...)); !slices.Equal(keys, expected) {
+		if keys := h.listOfferedKeys(h.answerReport(unknownQuorum...)); !slices.Equal(keys, expected) {
 			t.Fatalf("offered keys are %q; expected %q", keys, expected)
 		}
 		h.answerStatusQuery(session.LogFacts{}, nil)
@@ -281,14 +243,14 @@ func TestAggregatorsOfAnOutdatedGenesisFileDecideNothing(t *testing.T) {
 		"attached confirmation": func(h *harness) *session.Call { return h.readKey(session.PolicyBackground, "key", 0, 1, 2) },
 		"confirming answer": func(h *harness) *session.Call {
 			call := h.readKey(session.PolicyBackground, "key")
-			query := takeFirst(h.t, &h.collectRequests().ViewQueries)
-			h.FinishViewQuery(h.now, query, []session.ViewAnswer{h.verifyAnswer(query, 0, protocol.ViewMatched, func(answer *protocol.ViewAnswer) {
-				answer.Confirmation = h.confirmView(query.View.TreeHead, 0, 1, 2)
-			})})
+			request := h.takeReport()
+			answer := buildAnswer(request, protocol.ViewMatched)
+			answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2)
+			h.finishReport(request, answer)
 			return call
 		},
 		"conflicting answers": func(h *harness) *session.Call {
-			defer h.answerViewQuery(protocol.ViewConflicting, protocol.ViewConflicting)
+			defer h.answerReport(protocol.ViewConflicting, protocol.ViewConflicting)
 			return h.readKey(session.PolicyBackground, "key")
 		},
 	} {
@@ -299,9 +261,8 @@ func TestAggregatorsOfAnOutdatedGenesisFileDecideNothing(t *testing.T) {
 			current.Sequence = 1
 			h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{}, []protocol.LogConfiguration{current}))
 			h.answerStatusQuery(session.LogFacts{}, nil)
-			h.advanceClock(session.DefaultLimits.ViewQueryInterval)
 			expectEqual(t, "outcome", describeOutcome(call), "waiting")
-			query := takeFirst(t, &h.requests.ViewQueries)
+			query := h.takeReport()
 			expectEqual(t, "queried sequence", query.Cosigners.ConfigurationSequence, 1)
 			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(query)), "[key]")
 		})
@@ -315,14 +276,16 @@ func TestClientThatContinuesAfterAConvictionSendsOneCheapQuery(t *testing.T) {
 		expectEqual(t, "outcome", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
 		h.advanceClock(protocol.ViewQueryDeadline / 3)
 	}
-	expectEqual(t, "query counts", [2]int{len(h.requests.ConfirmationQueries), len(h.requests.ViewQueries)}, [2]int{0, 1})
-	query := h.answerViewQuery(protocol.ViewMatched)
-	for status, isComplete := range map[protocol.ViewStatus]bool{protocol.ViewMatched: true, protocol.ViewUnknown: false} {
-		expectEqual(t, "complete after "+status.String(), query.IsComplete([]session.ViewAnswer{h.verifyAnswer(query, 0, status, nil)}), isComplete)
-	}
+	expectEqual(t, "query counts", [2]int{len(h.requests.ConfirmationQueries), len(h.requests.Reports)}, [2]int{0, 1})
+	first := h.takeReport()
+	h.finishReport(first, buildAnswer(first, protocol.ViewUnknown))
+	expectEqual(t, "OmitsEvidence of the repeat", h.answerReport(unknownQuorum...).Message.OmitsEvidence, true)
+	h.readKey(session.PolicyWait, "key")
+	matched := h.takeReport()
+	h.finishReport(matched, buildAnswer(matched, protocol.ViewMatched))
 	expectEqual(t, "status is queried", h.collectRequests().QueryStatus, false)
 	h.advanceClock(time.Minute)
-	expectEqual(t, "view query count after the answer", len(h.requests.ViewQueries), 0)
+	expectEqual(t, "view query count after the answer", len(h.requests.Reports), 0)
 	expectEqual(t, "outcome under wait", describeOutcome(h.readKey(session.PolicyWait, "key")), "unconfirmed")
-	expectEqual(t, "query counts at once under wait", [2]int{len(h.collectRequests().ConfirmationQueries), len(h.requests.ViewQueries)}, [2]int{0, 1})
+	expectEqual(t, "query counts at once under wait", [2]int{len(h.collectRequests().ConfirmationQueries), len(h.requests.Reports)}, [2]int{0, 1})
 }

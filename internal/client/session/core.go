@@ -3,7 +3,7 @@
 //
 // A driver passes events and the time to a [Core]. After each event it calls [Core.TakeEffects],
 // performs the requests, and passes on their results. Times are durations since any fixed origin, and never negative.
-// Signatures and proofs are checked by methods of [Call], [ConfirmationQuery], [ViewQuery] and
+// Signatures and proofs are checked by methods of [Call], [ConfirmationQuery], [ReportRequest] and
 // [Delivery], which do not access the Core and so need no lock.
 package session
 
@@ -34,25 +34,22 @@ type Limits struct {
 	MaxSeenKeys int
 	// At MaxKeptReceipts, calls get PolicyRequire and keep no receipt, so no stale read reaches the application without evidence.
 	MaxKeptReceipts int
-	// MaxOfferedReceipts bounds the receipts that are kept after a ViewQuery has delivered them.
+	// MaxOfferedReceipts bounds the receipts that are kept after a report has delivered them.
 	MaxOfferedReceipts int
 	// UrgentReceipts is the number of receipts at which the client asks for a confirmation without ConfirmationDelay.
 	UrgentReceipts int
-	// ConfirmationDelay and ViewQueryDelay are the times from the oldest unconfirmed
-	// operation to its ConfirmationQuery and its ViewQuery, if no call waits.
-	ConfirmationDelay, ViewQueryDelay time.Duration
+	// ConfirmationDelay and ReportDelay are the times from the oldest unconfirmed
+	// operation to its ConfirmationQuery and its report, if no call waits.
+	ConfirmationDelay, ReportDelay time.Duration
 	// MaxJitter bounds a random time that is added to both delays.
 	MaxJitter time.Duration
-	// ViewQueryInterval is the minimum time between two rounds of view queries.
-	ViewQueryInterval time.Duration
 }
 
-// DefaultLimits must not be modified. Its last three delays total less than protocol.ViewQueryDeadline.
+// DefaultLimits must not be modified. ReportDelay and MaxJitter total less than protocol.ViewQueryDeadline.
 var DefaultLimits = Limits{
 	MaxAttestations: 64, MaxUnattestedViews: 1024, MaxUnattestedOperations: protocol.MaxAttestedOperations / 2,
 	MaxOfferedReceipts: protocol.MaxUploadedReceipts, UrgentReceipts: 256, MaxKeptReceipts: 1 << 14, MaxSeenKeys: 1 << 16,
-	ConfirmationDelay: 400 * time.Millisecond, ViewQueryDelay: 1150 * time.Millisecond,
-	MaxJitter: 200 * time.Millisecond, ViewQueryInterval: 100 * time.Millisecond,
+	ConfirmationDelay: 400 * time.Millisecond, ReportDelay: 1150 * time.Millisecond, MaxJitter: 200 * time.Millisecond,
 }
 
 // Config configures a Core.
@@ -61,6 +58,8 @@ type Config struct {
 	Limits *Limits
 	// GenerateHash is the only source of randomness.
 	GenerateHash func() protocol.Hash
+	// SelectFirstMember, if set, returns the index in group of the aggregator that gets the first report. Otherwise that is random.
+	SelectFirstMember func(group protocol.AggregatorGroup) int
 	// Key, if set, signs every attestation. Otherwise each has its own key, which derives from the secret KeySeed.
 	Key     *protocol.PrivateKey
 	KeySeed protocol.Hash
@@ -84,12 +83,12 @@ type Effects struct {
 	FinishedCalls []*Call
 	// QueryStatus asks for the log's status from more than a third of the validators: UpdateLog, then FinishStatusQuery.
 	QueryStatus bool
-	// IsStatusSampled makes QueryStatus need only one random validator, whose status does not set LogFacts.IsChecked.
-	IsStatusSampled bool
 	// ConfirmationQueries go to the provider: FinishConfirmationQuery.
 	ConfirmationQueries []*ConfirmationQuery
-	// ViewQueries go to the aggregators: FinishViewQuery.
-	ViewQueries []*ViewQuery
+	// Reports go to the aggregators: FinishReport.
+	Reports []*ReportRequest
+	// MayResumeReads says that a read which got ErrReadsPaused should start again.
+	MayResumeReads bool
 	// BoundaryQuery asks for the epoch boundary: FinishBoundaryQuery.
 	BoundaryQuery *BoundaryQuery
 	// LinkQueries ask any holder of the log for a proof: FinishLinkQuery.
@@ -108,6 +107,7 @@ type Core struct {
 	isClosed bool
 
 	confirmation confirmationState
+	reporter     reporter
 	schedule     schedule
 	// calls wait for their outcome.
 	calls []*Call
@@ -176,7 +176,7 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 		c.isStateChanged = true
 		c.evictVersions(0)
 		for _, view := range c.confirmation.views {
-			view.step, view.remainingRepeats = stepEnded, 0
+			view.stopSteps()
 		}
 	}
 	if !log.isCosigning(c.log.FindConfiguration(c.log.Epoch).Sequence) {
@@ -193,6 +193,7 @@ func (c *Core) UpdateLog(now time.Duration, log *LogStatus) {
 func (c *Core) RecordViolation(reason string) {
 	if c.state.Violation == "" {
 		c.state.Violation, c.isStateChanged = reason, true
+		c.getEffects().MayResumeReads = true
 		c.finishCalls()
 	}
 }
@@ -225,9 +226,10 @@ func (c *Core) Abandon() {
 	c.stopConfirming(func(*pendingView) bool { return true })
 }
 
-// Close fails every call and stops the schedule. Seal, deliveries and the queries for unconfirmed views still work.
+// Close fails every call and stops the schedule. Seal and deliveries still work, and each open report goes to every member.
 func (c *Core) Close() {
 	c.isClosed, c.retryAt = true, Never
+	c.reporter.attempt, c.reporter.repeatAt, c.getEffects().MayResumeReads = nil, 0, true
 	c.EndSession()
 	c.stopSchedule()
 	c.finishCalls()

@@ -62,11 +62,8 @@ func expectError(t *testing.T, err, expected error) {
 func (h *harness) collectRequests() *session.Effects {
 	effects, r := h.TakeEffects(), &h.requests
 	r.TickAt, r.QueryStatus = effects.TickAt, r.QueryStatus || effects.QueryStatus
-	r.ConfirmationQueries, r.ViewQueries = append(r.ConfirmationQueries, effects.ConfirmationQueries...), append(r.ViewQueries, effects.ViewQueries...)
+	r.ConfirmationQueries, r.Reports = append(r.ConfirmationQueries, effects.ConfirmationQueries...), append(r.Reports, effects.Reports...)
 	r.LinkQueries, r.Deliveries = append(r.LinkQueries, effects.LinkQueries...), append(r.Deliveries, effects.Deliveries...)
-	if effects.QueryStatus {
-		r.IsStatusSampled = effects.IsStatusSampled
-	}
 	if effects.BoundaryQuery != nil {
 		r.BoundaryQuery = effects.BoundaryQuery
 	}
@@ -141,27 +138,50 @@ func describeOutcome(call *session.Call) string {
 	return "unconfirmed"
 }
 
-// verifyAnswer returns the answer of member with status, after edit, which may be nil.
-func (h *harness) verifyAnswer(query *session.ViewQuery, member int, status protocol.ViewStatus, edit func(*protocol.ViewAnswer)) session.ViewAnswer {
-	response := query.Cosigners.SignViewAnswer(query.View.TreeHead, status, getAggregatorKey(member))
-	if edit != nil {
-		edit(&response)
+// buildAnswer returns an acknowledgment without a cosignature for each of statuses, from member 0 on.
+func buildAnswer(request *session.ReportRequest, statuses ...protocol.ViewStatus) *protocol.ReportAnswer {
+	answer := new(protocol.ReportAnswer)
+	for member, status := range statuses {
+		answer.Acknowledgments = append(answer.Acknowledgments, request.Cosigners.AcknowledgeReport(&request.Message, member, status, true, getAggregatorKey(member)))
 	}
-	answer, err := query.VerifyAnswer(member, &response)
-	expectError(h.t, err, nil)
 	return answer
 }
 
-// answerViewQuery ends the oldest view query with one answer for each of statuses, and no cosignature.
-func (h *harness) answerViewQuery(statuses ...protocol.ViewStatus) *session.ViewQuery {
+func (h *harness) takeReport() *session.ReportRequest {
 	h.t.Helper()
-	query := takeFirst(h.t, &h.collectRequests().ViewQueries)
-	var answers []session.ViewAnswer
-	for member, status := range statuses {
-		answers = append(answers, h.verifyAnswer(query, member, status, nil))
+	return takeFirst(h.t, &h.collectRequests().Reports)
+}
+
+func (h *harness) finishReport(request *session.ReportRequest, answer *protocol.ReportAnswer) {
+	h.FinishReport(h.now, request, request.VerifyAnswer(answer))
+	h.TrustReport(h.now, request)
+}
+
+// answerReport answers each report with statuses until the next one needs a delay, and returns the last.
+func (h *harness) answerReport(statuses ...protocol.ViewStatus) (request *session.ReportRequest) {
+	h.t.Helper()
+	for request == nil || len(h.collectRequests().Reports) > 0 {
+		request = h.takeReport()
+		h.finishReport(request, buildAnswer(request, statuses...))
 	}
-	h.FinishViewQuery(h.now, query, answers)
-	return query
+	return request
+}
+
+func (h *harness) decodeReceipts(request *session.ReportRequest) []protocol.Observation {
+	var report protocol.ViewReport
+	expectError(h.t, wire.Decode(wire.Encode(&request.Message), &report), nil)
+	observations := make([]protocol.Observation, len(report.Receipts))
+	for index, encoded := range report.Receipts {
+		expectError(h.t, wire.Decode(encoded, &observations[index]), nil)
+	}
+	return observations
+}
+
+func (h *harness) listOfferedKeys(request *session.ReportRequest) (keys []string) {
+	for _, observation := range h.decodeReceipts(request) {
+		keys = append(keys, observation.Key)
+	}
+	return keys
 }
 
 func (h *harness) answerStatusQuery(facts session.LogFacts, err error) {
@@ -170,17 +190,6 @@ func (h *harness) answerStatusQuery(facts session.LogFacts, err error) {
 	h.requests.QueryStatus, facts.IsChecked = false, err == nil
 	h.UpdateLog(h.now, h.GetLog().Merge(facts, nil))
 	h.FinishStatusQuery(h.now, err)
-}
-
-// listOfferedKeys returns the keys of the receipts that query gives an aggregator that does not know its view.
-func (h *harness) listOfferedKeys(query *session.ViewQuery) (keys []string) {
-	for _, request := range query.ListReceiptRequests(h.verifyAnswer(query, 0, protocol.ViewUnknown, nil)) {
-		expectError(h.t, wire.Decode(wire.Encode(request), new(protocol.ViewQuery)), nil)
-		for _, observation := range request.Observations {
-			keys = append(keys, observation.Key)
-		}
-	}
-	return keys
 }
 
 // restartCore replaces the Core by one that has only its committed changes.

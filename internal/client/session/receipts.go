@@ -13,13 +13,11 @@ type receipt struct {
 	encoded []byte
 	// storeKey is empty unless the store has the receipt under its own key.
 	storeKey string
-	// offeredView is the view of the latest ViewQuery that has taken the receipt.
-	offeredView *pendingView
-	// isDelivered says that f+1 aggregators have the receipt or do not need it, and isAttested that an attestation has it.
+	// report is the latest one that has the receipt. isReported says that it is delivered, so that no later one needs the receipt.
+	report     *report
+	isReported bool
+	// isDelivered says that f+1 aggregators keep the receipt or do not need it, and isAttested that an attestation has it.
 	isDelivered, isAttested bool
-	// isUploaded says that f+1 aggregators of the configuration uploadedSequence have accepted the receipt or matched its view.
-	isUploaded       bool
-	uploadedSequence uint64
 }
 
 func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
@@ -37,7 +35,7 @@ func (c *Core) addReceipts(view *pendingView, receipts [][]byte) {
 	}
 }
 
-// evictReceipts removes the oldest receipts beyond the bound. By default it spares those that are not delivered, or whose ViewQuery runs.
+// evictReceipts removes the oldest receipts beyond the bound. By default it spares those that are not delivered, or whose report is not decided.
 func (c *Core) evictReceipts() {
 	limit, isEvictable := c.config.Limits.MaxOfferedReceipts, func(r receipt) bool { return r.isDelivered && r.view.step != stepAggregators }
 	if c.config.MaxReceipts != 0 {
@@ -74,24 +72,14 @@ func (c *Core) deleteStoredReceipt(r *receipt) {
 	}
 }
 
-// offerReceipts returns the receipts of view for its ViewQuery to the configuration sequence, except those that are uploaded there.
-// A view inherits the receipts of the ended ones, so every read would otherwise upload MaxOfferedReceipts again.
-func (c *Core) offerReceipts(view *pendingView, sequence uint64) (offered [][]byte) {
-	for index := range c.receipts {
-		if r := &c.receipts[index]; r.view == view && (!r.isUploaded || r.uploadedSequence != sequence) {
-			offered, r.offeredView = append(offered, r.encoded), view
-		}
+// markReported records a delivered report in its receipts. Those that too few members keep stay for the attestation.
+func (c *Core) markReported(sent *report) {
+	if !sent.isDelivered() {
+		return
 	}
-	return offered
-}
-
-// markDelivered makes the receipts that query has offered evictable. isUploaded says that f+1 aggregators have taken them.
-func (c *Core) markDelivered(query *ViewQuery, isUploaded bool) {
 	for index := range c.receipts {
-		if r := &c.receipts[index]; r.offeredView == query.view {
-			if r.isDelivered = true; isUploaded {
-				r.isUploaded, r.uploadedSequence = true, query.Cosigners.ConfigurationSequence
-			}
+		if r := &c.receipts[index]; r.report == sent {
+			r.isReported, r.isDelivered = true, r.isDelivered || sent.hasHonestMember(sent.keeping) || sent.isUnneeded()
 		}
 	}
 }

@@ -42,10 +42,9 @@ func (h *harness) deleteUnconfirmed(keys ...string) {
 	expectError(h.t, h.ReceiveResponse(h.now, call), nil)
 }
 
-// takeOfferedReceipts returns the first upload of the oldest view query.
+// takeOfferedReceipts returns the receipts of the oldest report.
 func (h *harness) takeOfferedReceipts() []protocol.Observation {
-	query := takeFirst(h.t, &h.collectRequests().ViewQueries)
-	return query.ListReceiptRequests(h.verifyAnswer(query, 0, protocol.ViewUnknown, nil))[0].Observations
+	return h.decodeReceipts(h.takeReport())
 }
 
 func (h *harness) expectNarrowReceipts(expectedKeys ...string) {
@@ -85,12 +84,11 @@ func TestCallsNeedAConfirmationAtTheReceiptLimit(t *testing.T) {
 	h.config.Limits.MaxKeptReceipts = 1
 	for _, expected := range []string{"unconfirmed", "failed"} {
 		call := h.readKey(session.PolicyWait, expected)
-		expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerViewQuery())), "[unconfirmed]")
+		expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerReport())), "[unconfirmed]")
 		if h.collectRequests().QueryStatus {
 			h.answerStatusQuery(session.LogFacts{}, nil)
 		}
 		expectEqual(t, "outcome", describeOutcome(call), expected)
-		h.advanceClock(session.DefaultLimits.ViewQueryInterval)
 	}
 	h.readConfirmed()
 	expectEqual(t, "outcome afterwards", describeOutcome(h.readKey(session.PolicyBackground, "key")), "unconfirmed")
@@ -109,24 +107,16 @@ func TestReadBelowAnUnconfirmedWriteIsNoEvidence(t *testing.T) {
 }
 
 func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
-	failUploads := func(h *harness) {
-		query := takeFirst(h.t, &h.collectRequests().ViewQueries)
-		answers := make([]session.ViewAnswer, len(unknownQuorum))
-		for member, status := range unknownQuorum {
-			answers[member] = h.verifyAnswer(query, member, status, nil)
-			answers[member].IsUploadFailed = member > 0
-		}
-		h.FinishViewQuery(h.now, query, answers)
-	}
+	failUploads := func(h *harness) { h.answerReport(protocol.ViewUnknown) }
 	for name, test := range map[string]struct {
 		finishQuery  func(*harness)
 		expectedKeys string
 	}{
-		"uploaded":                        {func(h *harness) { h.answerViewQuery(unknownQuorum...) }, "[second]"},
+		"uploaded":                        {func(h *harness) { h.answerReport(unknownQuorum...) }, "[second]"},
 		"failed upload":                   {failUploads, "[first second]"},
 		"failed upload after a violation": {func(h *harness) { h.RecordViolation("fork"); failUploads(h) }, "[first second]"},
 		"later configuration": {func(h *harness) {
-			h.answerViewQuery(unknownQuorum...)
+			h.answerReport(unknownQuorum...)
 			h.answerStatusQuery(session.LogFacts{}, nil)
 			current := h.genesis.Log
 			current.Sequence = 1
@@ -141,7 +131,8 @@ func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
 			}
 			h.advanceClock(200 * time.Millisecond)
 			h.readKey(session.PolicyWait, "second")
-			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerViewQuery())), test.expectedKeys)
+			h.advanceClock(300 * time.Millisecond)
+			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerReport())), test.expectedKeys)
 		})
 	}
 }

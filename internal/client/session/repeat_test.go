@@ -8,19 +8,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/session"
 )
 
-func TestViewQueryIsRepeatedWhileTheValidatorsAreSilent(t *testing.T) {
-	h := newHarness(t, session.Config{ManualAttestation: true})
-	h.readConfirmed()
-	h.readKey(session.PolicyBackground, "key")
-	h.advanceClock(2 * time.Second)
-	h.FinishViewQuery(h.now, takeFirst(t, &h.requests.ViewQueries), nil)
-	h.advanceClock(500 * time.Millisecond)
-	expectEqual(t, "repeats before the status", len(h.collectRequests().ViewQueries), 1)
-	h.FinishStatusQuery(h.now, nil)
-	h.advanceClock(time.Second)
-	expectEqual(t, "repeats while the first one runs", len(h.collectRequests().ViewQueries), 1)
-}
-
 // Two sessions of one client follow each other. Each gets no answer to its first BoundaryQuery.
 func TestAttestationRateHoldsAcrossSessions(t *testing.T) {
 	const sessionDuration = 12 * time.Second
@@ -49,12 +36,14 @@ func TestWallClockPostponesNoAttestationAtAKnownBoundary(t *testing.T) {
 	}
 }
 
-func TestViewQueryIsRepeatedBeforeTheFirstStatus(t *testing.T) {
-	h := newHarness(t, session.Config{ManualAttestation: true})
-	h.Core = session.New(h.config, session.NewLogStatus(h.GetLog().Ledger, h.GetLog().Configurations, nil))
-	call := h.readKey(session.PolicyWait, "key")
-	h.FinishViewQuery(h.now, takeFirst(t, &h.collectRequests().ViewQueries), nil)
-	h.advanceClock(500 * time.Millisecond)
-	expectEqual(t, "repeats", len(h.collectRequests().ViewQueries), 1)
-	expectEqual(t, "the call is finished", call.IsFinished, false)
+func TestReportIsRepeatedWhileTheValidatorsAreSilent(t *testing.T) {
+	for _, isChecked := range []bool{false, true} {
+		h := newHarness(t, manualConfig)
+		h.Core = session.New(h.config, h.getGenesisStatus().Merge(session.LogFacts{IsChecked: isChecked}, nil))
+		call := h.readKey(session.PolicyWait, "key")
+		h.answerReport()
+		h.advanceClock(500 * time.Millisecond)
+		expectEqual(t, "repeats", len(h.collectRequests().Reports), 1)
+		expectEqual(t, "the call is finished", call.IsFinished, false)
+	}
 }

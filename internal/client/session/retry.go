@@ -48,8 +48,8 @@ func (c *Core) startDueRetries(now time.Duration) {
 		view.retryCount++
 		view.retryAt = now + firstRepeatDelay<<min(view.retryCount, maxRetryDoublings)
 		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: view.checkpoint.TreeHead})
-		if view.retryCount > 1 && bits.OnesCount(view.retryCount) == 1 && !view.hasRepeats() {
-			view.remainingRepeats, view.queryAt = 1, now
+		if view.retryCount > 1 && bits.OnesCount(view.retryCount) == 1 && !view.hasOpenReport() {
+			view.reportAt = now
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 func (h *harness) startRetryingRead(statusErr error, answers ...protocol.ViewStatus) *session.Call {
 	call := h.readKey(session.PolicyRequire, "key")
 	call.RetriesConfirmation = true
-	h.answerViewQuery(answers...)
+	h.answerReport(answers...)
 	h.answerStatusQuery(session.LogFacts{}, statusErr)
 	expectEqual(h.t, "outcome after the steps", describeOutcome(call), "waiting")
 	return call
@@ -23,8 +23,8 @@ func TestRetriesBackOffAndEndWithTheirCall(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	call, viewQueryCount := h.startRetryingRead(nil, unknownQuorum...), 0
 	for range 100 {
-		for h.advanceClock(100 * time.Millisecond); len(h.requests.ViewQueries) > 0; viewQueryCount++ {
-			h.answerViewQuery(unknownQuorum...)
+		for h.advanceClock(100 * time.Millisecond); len(h.requests.Reports) > 0; viewQueryCount++ {
+			h.answerReport(unknownQuorum...)
 		}
 	}
 	expectEqual(t, "view queries in 10 s", viewQueryCount, 2)
@@ -46,7 +46,7 @@ func TestRetryingCallTakesAnyLaterResult(t *testing.T) {
 			query.VerifyResponse(h.confirmView(query.View, 0, 1, 2))
 			h.FinishConfirmationQuery(h.now, query)
 		}, "confirmed"},
-		"conflict":   {func(h *harness) { h.answerViewQuery(protocol.ViewConflicting, protocol.ViewConflicting) }, "failed"},
+		"conflict":   {func(h *harness) { h.answerReport(protocol.ViewConflicting, protocol.ViewConflicting) }, "failed"},
 		"retirement": {func(h *harness) { h.UpdateLog(h.now, h.GetLog().Merge(session.LogFacts{Retired: true}, nil)) }, "failed"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -144,7 +144,7 @@ func (c *Core) FinishBoundaryQuery(now time.Duration, query *BoundaryQuery, boun
 	if boundary != nil {
 		s.knownEpoch, s.knownEpochAt = boundary.Epoch+1, now+boundary.Remaining
 		if boundary.ConfigurationSequence > c.log.GetSequence() {
-			c.startStatusQuery(false)
+			c.startStatusQuery()
 		}
 	}
 	if s.query != query {

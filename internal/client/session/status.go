@@ -154,14 +154,13 @@ func countSharedMembers(first, second protocol.AggregatorGroup) (sharedCount int
 func (c *Core) checkGenesisStatus(now time.Duration) {
 	if s := &c.confirmation; !c.log.IsChecked && !s.isQueryingStatus && now >= s.statusExpiresAt {
 		s.isAwaitingFirstStatus = s.statusExpiresAt == 0
-		c.startStatusQuery(false)
+		c.startStatusQuery()
 	}
 }
 
-func (c *Core) startStatusQuery(isSampled bool) {
+func (c *Core) startStatusQuery() {
 	if s := &c.confirmation; !s.isQueryingStatus {
 		s.isQueryingStatus, c.getEffects().QueryStatus = true, true
-		s.isStatusSampled, c.getEffects().IsStatusSampled = isSampled, isSampled
 	}
 }
 
@@ -169,7 +168,7 @@ func (c *Core) startStatusQuery(isSampled bool) {
 // err is nil if enough of them answered.
 func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	s := &c.confirmation
-	s.isAwaitingFirstStatus, s.statusErr, s.hasSampledStatus = false, err, s.isStatusSampled
+	s.isAwaitingFirstStatus, s.statusErr = false, err
 	s.statusExpiresAt = now + c.config.Ledger.EpochDuration()/statusReuseDivisor
 	s.statusRetryAt = (now + s.statusExpiresAt) / 2
 	for _, applyResult := range s.deferredResults {
@@ -177,9 +176,7 @@ func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 	}
 	s.isQueryingStatus, s.deferredResults = false, nil
 	for _, view := range s.views {
-		if view.step == stepStatus && s.hasSampledStatus && !view.acceptsSampledStatus {
-			c.startStatusQuery(false)
-		} else if view.step == stepStatus {
+		if view.step == stepStatus {
 			c.applyStatus(now, view)
 		}
 	}
@@ -190,8 +187,8 @@ func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 // applyStatus ends the last step for a view that the aggregators did not confirm.
 func (c *Core) applyStatus(now time.Duration, view *pendingView) {
 	switch {
-	case view.queriedSequence != c.log.FindConfiguration(c.log.Epoch).Sequence:
-		view.step, view.queryAt = stepProvider, now
+	case view.reportedSequence != c.log.FindConfiguration(c.log.Epoch).Sequence:
+		view.restartReport(now)
 	case c.confirmation.statusErr != nil && !view.isAdopted:
 		c.endView(now, view, fmt.Errorf("%w, and neither the aggregators nor the validators answer: %w", clienterror.ErrUnconfirmed, c.confirmation.statusErr))
 	case c.log.Unverified && !c.config.ContinueAfterViolation:

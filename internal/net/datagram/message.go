@@ -11,7 +11,7 @@ import (
 
 // The routes that every client calls when its provider fails it. The lists must not be modified.
 var (
-	AggregatorRoutes = []string{protocol.RouteView, protocol.RouteRelayStatus, protocol.RouteRelayBoundary, protocol.RouteRelayAttest, protocol.RouteEpoch, protocol.RouteAttest, protocol.RouteReceipts}
+	AggregatorRoutes = []string{protocol.RouteReport, protocol.RouteView, protocol.RouteRelayStatus, protocol.RouteRelayBoundary, protocol.RouteRelayAttest, protocol.RouteEpoch, protocol.RouteAttest, protocol.RouteReceipts}
 	ValidatorRoutes  = []string{protocol.RouteLogStatus, protocol.RouteSubmit}
 )
 

@@ -107,7 +107,7 @@ func (i *Injector) startLyingAggregator(ctx context.Context) (*lyingAggregator, 
 	handleWire(server, protocol.RouteAttest, faulty.answerAttestation)
 	handleWire(server, protocol.RouteAttestBatch, faulty.answerAttestationBatch)
 	handleWire(server, api.RouteCosign, faulty.answerCosign)
-	handleWire(server, protocol.RouteView, faulty.answerView)
+	handleWire(server, protocol.RouteReport, faulty.answerReport)
 	handleWire(server, protocol.RouteEpoch, faulty.answerEpoch)
 	handleWire(server, protocol.RouteProgress, faulty.answerProgress)
 	handleWire(server, protocol.RouteEntries, faulty.answerEntries)

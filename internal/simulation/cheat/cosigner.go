@@ -28,8 +28,9 @@ func (l *lyingAggregator) answerCosign(_ context.Context, request *api.CosignReq
 	return &api.CosignResponse{ReplayedSize: head.Size, Cosignature: new(l.getCosigners().Cosign(head, member, l.key))}, nil
 }
 
-// answerView keeps no view, and signs each status in turn.
-func (l *lyingAggregator) answerView(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
+// answerReport neither keeps nor forwards a report, and signs each status in turn.
+func (l *lyingAggregator) answerReport(_ context.Context, report *protocol.ViewReport) (wire.Message, error) {
 	status := protocol.ViewMatched + protocol.ViewStatus(l.selectLie(uint64(protocol.ViewConflicting)))
-	return new(l.getCosigners().SignViewAnswer(query.View.TreeHead, status, l.key)), nil
+	_, member, _ := l.genesis.Log.FindAggregator(l.key.Public())
+	return &protocol.ReportAnswer{Acknowledgments: []protocol.ReportAcknowledgment{l.getCosigners().AcknowledgeReport(report, member, status, true, l.key)}}, nil
 }

@@ -84,31 +84,6 @@ func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*api.
 	}
 }
 
-// answerView implements member.
-func (a *aggregator) answerView(_ *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer)) {
-	var membership *audit.Membership
-	var err error
-	views := []protocol.Checkpoint{view}
-	a.world.adversary.frontRunVictim(a, views)
-	isDurable := a.step(func() {
-		if membership, err = a.core.GetMembership(); err == nil {
-			_, err = a.core.AcceptViews(views)
-		}
-	})
-	if !isDurable || err != nil {
-		return
-	}
-	a.recordAdoption(views)
-	a.holdCall(view.Size, func() {
-		answer := membership.SignViewAnswer(view.TreeHead, must(audit.CompareView(&a.log, view.TreeHead)), aggregatorKeys[a.index])
-		if answer.Evidence = a.core.GetEvidence(); answer.Status == protocol.ViewMatched && a.hasCosigned(view.Size) {
-			answer.Confirmation, _ = protocol.NewDetachedConfirmation(view.Size, []protocol.Cosignature{*a.cosignature}, a.log.ReadNode) // The answer stands without it.
-		}
-		answer.IsStatusNormal = a.suspension.IsStatusNormal()
-		respond(&answer)
-	})
-}
-
 // retire implements member.
 func (a *aggregator) retire(sealed []byte) (protocol.TreeHead, bool) {
 	var last *protocol.LastHead

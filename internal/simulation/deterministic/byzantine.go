@@ -162,21 +162,6 @@ func (*byzantineAggregator) cosign(cosigners *protocol.Cosigners, head protocol.
 	return []protocol.Cosignature{cosigners.Cosign(head, 0, aggregatorKeys[0])}
 }
 
-// answerView implements member.
-func (b *byzantineAggregator) answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer)) {
-	if !b.answers {
-		return
-	}
-	answer := expected.SignViewAnswer(view.TreeHead, b.viewStatus, aggregatorKeys[0])
-	answer.IsStatusNormal = true
-	cosignatures := slices.Repeat(b.cosign(expected, view.TreeHead), aggregatorQuorum)
-	answer.Confirmation = must(protocol.NewDetachedConfirmation(view.Size, cosignatures, b.world.findBranch(view.TreeHead).nodes.ReadNode))
-	if b.forgesEvidence && b.world.main.checkpoint.Size > 1 {
-		answer.Evidence = b.forgeEvidence()
-	}
-	respond(&answer)
-}
-
 // answerPush implements member. The cosignature is on a head that is not the server's if the aggregator forges.
 func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(*api.CosignResponse)) {
 	w, head := b.world, source.checkpoint.TreeHead

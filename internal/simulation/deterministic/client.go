@@ -149,6 +149,9 @@ func (c *client) startOperation() {
 func (c *client) read(policy session.Policy, servesWrite bool, finish func(*protocol.ReadResponse, *session.Call)) {
 	w := c.world
 	call, err := c.startCall(policy, servesWrite)
+	if errors.Is(err, session.ErrReadsPaused) {
+		w.countEvent("paused read")
+	}
 	if err != nil {
 		finish(nil, nil)
 		return

@@ -37,8 +37,9 @@ type sessionRecord struct {
 	// startsAfterLogEnd says that a conviction or retirement was final on every correct validator before the session.
 	// hasSeenLogEnd says that a validator has shown one to the session.
 	startsAfterLogEnd, hasSeenLogEnd bool
-	// queriedSize is that of the largest view whose query has ended.
-	queriedSize     uint64
+	// answeredSize is that of the largest view whose report has an answer.
+	answeredSize    uint64
+	unansweredCount int
 	hasLackedQuorum bool
 	// hasFailedUpload says that an aggregator has acknowledged an attestation without accepting its receipts.
 	hasFailedUpload bool
@@ -82,7 +83,7 @@ func (c *client) checkOperation(o *operation) {
 		w.checkConfirmedOperation(c, o)
 	case c.policy == session.PolicyRequire:
 		w.failf(Confirmation, "%s gets an unconfirmed result under the policy %q", c.name, c.policy)
-	case c.policy == session.PolicyWait && o.view.Size > c.queriedSize && !c.hasLackedQuorum:
+	case c.policy == session.PolicyWait && o.view.Size > c.answeredSize && !c.hasLackedQuorum:
 		w.failf(Confirmation, "%s gets an unconfirmed result under the policy %q before it has told the aggregators", c.name, c.policy)
 	default:
 		w.countEvent("unconfirmed call under " + string(c.policy))

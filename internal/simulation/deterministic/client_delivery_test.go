@@ -27,7 +27,7 @@ func runDeliveryScenario(t *testing.T, eventName string, configure func(*world))
 func TestRefusedReceiptsConvictInALaterSession(t *testing.T) {
 	runDeliveryScenario(t, "victim's session for refused receipts", func(w *world) {
 		w.plan.tactics = []tactic{tacticRefuseProbes, tacticUnreleasedViews, tacticAttestFirst}
-		w.plan.maxVictims, w.plan.losesViewQueries, w.plan.clientsLeave = 1, true, true
+		w.plan.maxVictims, w.plan.losesReports, w.plan.clientsLeave = 1, true, true
 		w.adversary.uploadsReceipts, w.byzantine.answers, w.byzantine.acknowledgedEpoch = true, true, 0
 	})
 }

@@ -9,10 +9,9 @@ import (
 
 // The timeouts are those of package client.
 const (
-	hedgeMillis            = 400
-	viewQueryTimeoutMillis = 2500
-	statusTimeoutMillis    = 3000
-	uploadTimeoutMillis    = 3000
+	hedgeMillis         = 400
+	statusTimeoutMillis = 3000
+	uploadTimeoutMillis = 3000
 )
 
 // collection is a request to firstCount random nodes, and after each hedgeMillis to all that have not answered.
@@ -59,13 +58,13 @@ func hasCount[Answer any](count int) func([]Answer) bool {
 
 func (c *client) startQueries(effects *session.Effects) {
 	if effects.QueryStatus {
-		c.queryStatus(effects.IsStatusSampled, func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
+		c.queryStatus(false, func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
 	}
 	for _, query := range effects.ConfirmationQueries {
 		c.queryConfirmation(query)
 	}
-	for _, query := range effects.ViewQueries {
-		c.queryView(query)
+	for _, request := range effects.Reports {
+		c.sendReport(request)
 	}
 	if query := effects.BoundaryQuery; query != nil {
 		c.queryBoundary(query, func(boundary *session.Boundary) {
@@ -137,34 +136,6 @@ func (c *client) queryConfirmation(query *session.ConfirmationQuery) {
 			query.VerifyResponse(answers[0])
 		}
 		c.update(func() { c.core.FinishConfirmationQuery(w.getNow(), query) })
-	})
-}
-
-func (c *client) queryView(query *session.ViewQuery) {
-	w := c.world
-	w.countEvent("view query")
-	collection[session.ViewAnswer]{
-		nodeCount: groupSize, firstCount: drawElement(w.random, 1, groupSize), timeoutMillis: viewQueryTimeoutMillis, isComplete: query.IsComplete,
-		ask: func(index int, receive func(session.ViewAnswer)) {
-			target := w.findMember(query.Cosigners.Group[index].PublicKey)
-			if w.plan.losesViewQueries || !c.canReach(index) {
-				return
-			}
-			answerView := func(respond func(*protocol.ViewAnswer)) { target.answerView(query.Cosigners, query.View, respond) }
-			callAndHold(w, c.process, target.getProcess(), answerView, func(response *protocol.ViewAnswer) {
-				answer, err := query.VerifyAnswer(index, response)
-				if err != nil {
-					return
-				}
-				for _, request := range query.ListReceiptRequests(answer) {
-					c.uploadReceipts(target, protocol.ReceiptUpload{Observations: request.Observations}, []protocol.Checkpoint{query.View}, func(bool) {})
-				}
-				receive(answer)
-			})
-		},
-	}.run(w, c.process, func(answers []session.ViewAnswer) {
-		c.queriedSize, c.hasLackedQuorum = max(c.queriedSize, query.View.Size), c.hasLackedQuorum || len(answers) < aggregatorQuorum
-		c.update(func() { c.core.FinishViewQuery(w.getNow(), query, answers) })
 	})
 }
 

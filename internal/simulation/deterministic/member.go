@@ -19,8 +19,8 @@ type member interface {
 	// acknowledge returns an acknowledgment without its signature.
 	acknowledge(sent *attestation) (protocol.Acknowledgment, bool)
 	takeReceipts(receipts *audit.Receipts) bool
-	// answerView and answerPush call respond at most once, now or later. expected are the cosigners that the client knows.
-	answerView(expected *protocol.Cosigners, view protocol.Checkpoint, respond func(*protocol.ViewAnswer))
+	// answerReport and answerPush call respond at most once, now or later.
+	answerReport(report reportCall, respond func(*protocol.ReportAnswer))
 	answerPush(source logCopy, start uint64, respond func(*api.CosignResponse))
 	answerBoundary() (protocol.EpochResponse, bool)
 	compareLog(request api.CompareRequest) (*api.LogComparison, bool)

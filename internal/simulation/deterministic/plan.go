@@ -52,8 +52,8 @@ type plan struct {
 	maxVictims int
 	// cheatsOpenSessions makes only a client that has already operated a victim.
 	cheatsOpenSessions bool
-	// losesViewQueries leaves the attestation as the only way of a view to the aggregators.
-	losesViewQueries bool
+	// losesReports leaves the attestation as the only way of a view to the aggregators.
+	losesReports bool
 	// isolatesVictim lets a victim reach only the faulty aggregator and one other at first, and makes the faulty one collude.
 	isolatesVictim bool
 	// withholdsFromWitnesses withholds the log from exactly the two correct aggregators that a victim can reach.
@@ -191,7 +191,7 @@ func (p *plan) hideOneVictim(random *rand.Rand) {
 		p.cheat = drawElement(random, cheats...)
 	}
 	p.hasFaultyAggregator, p.maxVictims, p.isolatesVictim, p.cheatSlot = true, 1, true, 5+random.Uint64N(2*epochBlocks)
-	p.losesViewQueries = true
+	p.losesReports = true
 	p.faultKinds = []faultKind{faultNoGossip, faultWitness, drawElement(random, faultKinds...)}
 }
 

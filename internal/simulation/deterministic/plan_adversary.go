@@ -117,7 +117,7 @@ func (p *plan) selectConfirmationTactics(random *rand.Rand) {
 	if selected.pads || random.IntN(4) == 0 {
 		p.drawTactics(random)
 	}
-	p.cheat, p.losesViewQueries = selected, false
+	p.cheat, p.losesReports = selected, false
 	if selected.name == "tactics only" {
 		p.replacedCount, p.retirementSlot = 0, epochBlocks+random.Uint64N(epochBlocks)
 	} else if !selected.splitsAggregators && random.IntN(2) == 0 {

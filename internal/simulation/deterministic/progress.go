@@ -118,7 +118,7 @@ func (c *client) hasConvictingReceipts() bool {
 // startConvictionTimer bounds the time to a final conviction for a victim that stays online or closes, and that can reach the aggregators.
 func (w *world) startConvictionTimer(victim *client) {
 	if w.convictionHeight == 0 && victim.hasConvictingReceipts() && !victim.abandonsSession && w.plan.clientLossRate == 0 &&
-		!w.plan.losesViewQueries && !w.plan.hasTactic(tacticUnreleasedViews) && !w.plan.hasTactic(tacticProlongLag) {
+		!w.plan.losesReports && !w.plan.hasTactic(tacticUnreleasedViews) && !w.plan.hasTactic(tacticProlongLag) {
 		w.countEvent("timed conviction")
 		w.convictionHeight = w.observer.greatestHeight + convictionTimeoutBlocks
 		if w.plan.cheat.commitsOnLosingBranch {

@@ -76,7 +76,7 @@ func requireCoverage(t *testing.T, totals map[string]int) {
 		"evidence equivocation", "evidence invalid_entry", "evidence stale_read", "evidence rollback",
 		"cluster of 3 voters", "cluster of 5 voters", "read replica", "server snapshot", "diverged replica stopped", "abandoned session", "relayed attestation",
 		"certified write", "expired certificate", "misuse of staging",
-		"view query", "timed conviction", "retirement", "successor registration", "write left in state pending", "write left in state receipted",
+		"report", "timed conviction", "retirement", "successor registration", "write left in state pending", "write left in state receipted",
 		"confirmed call under require", "unconfirmed call under wait", "unconfirmed call under background",
 	}
 	for _, kind := range faultKinds {

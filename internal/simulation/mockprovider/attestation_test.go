@@ -17,13 +17,11 @@ import (
 const victimCount = 8
 
 // stallAttestations gives every client the largest estimate of the round trip. Neither the provider nor the
-// faulty member then answers an attestation. That member answers view queries, so no client marks it as silent.
+// faulty member then answers an attestation. That member answers reports, so no client marks it as silent.
 func (c *cluster) stallAttestations() {
 	c.provider.runLocked(func() { c.provider.operationDelay, c.provider.acknowledgmentDelay = 2*time.Second, time.Hour })
 	c.startFaultyAggregator(func(listener *inbound.Server) {
-		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-			return new(c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)), nil
-		})
+		c.answerReports(listener, protocol.ViewMatched, func(protocol.Checkpoint, *protocol.ReportAnswer) {})
 		for _, route := range []string{protocol.RouteAttest, protocol.RouteRelayAttest} {
 			handleRoute(listener, route, func(ctx context.Context, _ *protocol.Attestation) (wire.Message, error) {
 				<-ctx.Done()

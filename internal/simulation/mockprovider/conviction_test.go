@@ -49,14 +49,21 @@ func (c *cluster) closeClient(session *client.Client) {
 // answerViewsFalsely makes the faulty aggregator call each view of stale matched, and cosign it.
 func (c *cluster) answerViewsFalsely(stale *branch) {
 	c.startFaultyAggregator(func(listener *inbound.Server) {
-		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
-			cosignatures := slices.Repeat([]protocol.Cosignature{c.cosigners.Cosign(query.View.TreeHead, faultyMember, faultyKey)}, 3)
+		c.answerReports(listener, protocol.ViewMatched, func(view protocol.Checkpoint, answer *protocol.ReportAnswer) {
+			cosignatures := slices.Repeat([]protocol.Cosignature{c.cosigners.Cosign(view.TreeHead, faultyMember, faultyKey)}, 3)
 			c.provider.runLocked(func() {
-				answer.Confirmation, _ = protocol.NewDetachedConfirmation(query.View.Size, cosignatures, stale.readNode)
+				answer.Acknowledgments[0].Confirmation, _ = protocol.NewDetachedConfirmation(view.Size, cosignatures, stale.readNode)
 			})
-			return &answer, nil
 		})
+	})
+}
+
+// answerReports makes the faulty aggregator acknowledge each report with status, and forward none.
+func (c *cluster) answerReports(listener *inbound.Server, status protocol.ViewStatus, edit func(protocol.Checkpoint, *protocol.ReportAnswer)) {
+	handleRoute(listener, protocol.RouteReport, func(_ context.Context, report *protocol.ViewReport) (wire.Message, error) {
+		answer := &protocol.ReportAnswer{Acknowledgments: []protocol.ReportAcknowledgment{c.cosigners.AcknowledgeReport(report, faultyMember, status, true, faultyKey)}}
+		edit(report.View, answer)
+		return answer, nil
 	})
 }
 

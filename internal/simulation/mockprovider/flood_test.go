@@ -80,6 +80,16 @@ var aggregatorFloods = map[string]func(*cluster){
 			c.saturateRoute(c.anonymousConnections[member], protocol.RouteView, wire.Encode(query))
 		}
 	},
+	"held reports": func(c *cluster) {
+		report := &protocol.ViewReport{Log: c.cosigners.Log.ID, NeedsForwarding: true}
+		c.provider.runLocked(func() {
+			report.Receipts = [][]byte{wire.Encode(new(c.provider.public.observeKey(otherKey)))}
+			report.View = c.fabricateView(c.provider.public.size + 100)
+		})
+		for _, member := range honestMembers {
+			c.repeatCall(c.anonymousConnections[member], 2000, protocol.RouteReport, wire.Encode(report))
+		}
+	},
 	"full receipt uploads":  func(c *cluster) { c.floodReceipts(16, protocol.MaxUploadedReceipts) },
 	"small receipt uploads": func(c *cluster) { c.floodReceipts(1500, 1) },
 }

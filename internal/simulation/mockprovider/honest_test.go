@@ -22,10 +22,8 @@ import (
 func (c *cluster) startFalseReports() {
 	p := c.provider
 	c.startFaultyAggregator(func(listener *inbound.Server) {
-		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewConflicting, faultyKey)
-			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: query.View, Larger: query.View}}
-			return &answer, nil
+		c.answerReports(listener, protocol.ViewConflicting, func(view protocol.Checkpoint, answer *protocol.ReportAnswer) {
+			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: view, Larger: view}}
 		})
 		handleRoute(listener, protocol.RouteEntries, func(_ context.Context, request *api.PageRequest) (wire.Message, error) {
 			p.Lock()

@@ -98,11 +98,7 @@ func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 			must(reader.Get(c.Context(), otherKey))
 			c.attestSession(reader)
 			c.startFaultyAggregator(func(listener *inbound.Server) {
-				handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-					answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
-					answer.IsStatusNormal = true
-					return &answer, nil
-				})
+				c.answerReports(listener, protocol.ViewMatched, func(protocol.Checkpoint, *protocol.ReportAnswer) {})
 			})
 			for _, member := range honestMembers {
 				_, err := c.anonymousConnections[member].Call(c.Context(), protocol.RouteRetire, c.sealTransaction(protocol.Transaction{Retire: &protocol.Retirement{}}, ownerKey))
@@ -121,18 +117,16 @@ func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 	}
 }
 
-// The faulty member answers first, with evidence that no other node has. The victim then asks only f further members.
+// The faulty member answers first, with evidence that no other node has.
 func TestPrivateEvidencePreventsNoConviction(t *testing.T) {
 	c := startCluster(t)
 	stale := c.revokeKey(honestMembers...)
 	stale.appendTicks(paddingCount)
 	var hasAnswered atomic.Bool
 	c.startFaultyAggregator(func(listener *inbound.Server) {
-		handleRoute(listener, protocol.RouteView, func(_ context.Context, query *protocol.ViewQuery) (wire.Message, error) {
-			answer := c.cosigners.SignViewAnswer(query.View.TreeHead, protocol.ViewMatched, faultyKey)
+		c.answerReports(listener, protocol.ViewMatched, func(_ protocol.Checkpoint, answer *protocol.ReportAnswer) {
 			answer.Evidence = &protocol.Evidence{Equivocation: &protocol.Equivocation{Smaller: c.fabricateView(1), Larger: c.fabricateView(1)}}
 			hasAnswered.Store(true)
-			return &answer, nil
 		})
 	})
 	victim := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {

@@ -1,0 +1,99 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// reportTimeout only releases a request. The session core has asked another member long before.
+	reportTimeout = 10 * time.Second
+	// sharedViewLifetime spans the times at which the clients that received one checkpoint ask about it.
+	sharedViewLifetime = protocol.ViewQueryDeadline
+)
+
+// sendReport performs one request of the session core.
+func (c *Client) sendReport(request *session.ReportRequest) {
+	result := c.network.shareReport(request)
+	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
+	if result != (session.ReportResult{}) && c.network.status.awaitRecent(c.network.ctx) == nil {
+		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
+	}
+	_ = c.persist() // the next operation repeats a failed commit and reports it
+}
+
+// selectFirstMember returns the healthy member that a status check would ask too, so that both share a connection.
+func (c *Client) selectFirstMember(group protocol.AggregatorGroup) int {
+	members, err := c.network.getNodes(group)
+	if err != nil {
+		return 0
+	}
+	return slices.Index(members, routing.OrderNodes(members, c.affinity.Seed)[0])
+}
+
+type sharedReportKey struct {
+	sequence                       uint64
+	member                         int
+	view                           protocol.TreeHead
+	needsForwarding, omitsEvidence bool
+}
+
+// shareReport lets the clients of a Network that have the same view use one request. Each sends its own if a member needs receipts.
+func (n *Network) shareReport(request *session.ReportRequest) session.ReportResult {
+	message := &request.Message
+	key := sharedReportKey{request.Cosigners.ConfigurationSequence, request.Member, message.View.TreeHead, message.NeedsForwarding, message.OmitsEvidence}
+	getResult, isShared := n.reports.LoadOrStore(key, sync.OnceValue(func() session.ReportResult {
+		result := n.callReportRoute(request)
+		if result.IsShareable() {
+			time.AfterFunc(sharedViewLifetime, func() { n.reports.Delete(key) })
+		} else {
+			n.reports.Delete(key)
+		}
+		return result
+	}))
+	if result := getResult.(func() session.ReportResult)(); !isShared || result.IsShareable() {
+		return result
+	}
+	return n.callReportRoute(request)
+}
+
+func (n *Network) callReportRoute(request *session.ReportRequest) session.ReportResult {
+	ctx, cancel := context.WithTimeout(transport.WithDatagramHedgeDelay(n.ctx, uploadHedgeDelay), reportTimeout)
+	defer cancel()
+	var answer protocol.ReportAnswer
+	if member, err := n.getNode(request.Cosigners.Group[request.Member]); err != nil || member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer) != nil {
+		return session.ReportResult{}
+	}
+	return request.VerifyAnswer(&answer)
+}
+
+// admitCall is admitOperation that waits while start returns session.ErrReadsPaused.
+func (c *Client) admitCall(ctx context.Context, start func(now time.Duration) error) (*auditedLog, error) {
+	for {
+		var resumed <-chan struct{}
+		log, err := c.admitOperation(ctx, func(now time.Duration) (err error) {
+			if err = start(now); errors.Is(err, session.ErrReadsPaused) {
+				resumed = c.watchCalls()
+			}
+			return err
+		})
+		if !errors.Is(err, session.ErrReadsPaused) {
+			return log, err
+		}
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", err, ctx.Err())
+		}
+	}
+}

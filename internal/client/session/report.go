@@ -1,0 +1,117 @@
+package session
+
+import (
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// report is one view with at most protocol.MaxUploadedReceipts receipts, and what the members have answered to it.
+type report struct {
+	cosigners *protocol.Cosigners
+	message   protocol.ViewReport
+	// view is nil once another one stands for it.
+	view *pendingView
+	// isAwaited says that a call waits for the view, and isRequired that one has PolicyRequire.
+	isAwaited, isRequired bool
+	// isTrusted says that TrustReport has applied the answers.
+	isTrusted bool
+	// answered have returned an answer themselves, failed an error, and late neither in time.
+	answered, failed, late protocol.MemberSet
+	// round has the members that were asked since all last were.
+	round protocol.MemberSet
+	reportTally
+}
+
+// reportTally holds the members whose valid acknowledgment has each property.
+type reportTally struct {
+	signed, matched, conflicting, keeping protocol.MemberSet
+	// cosigning have cosigned an extension of the view.
+	cosigning protocol.MemberSet
+}
+
+func (t *reportTally) addTally(other reportTally) {
+	*t = reportTally{t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping, t.cosigning | other.cosigning}
+}
+
+// hasHonestMember reports whether members has f+1.
+func (r *report) hasHonestMember(members protocol.MemberSet) bool {
+	return members.Count() > len(r.cosigners.Group)-r.cosigners.Group.Quorum()
+}
+
+func (r *report) hasAllMembers(members protocol.MemberSet) bool {
+	return members.Count() == len(r.cosigners.Group)
+}
+
+func (r *report) isConfirmed() bool { return r.cosigners.IsQuorum(r.cosigning) }
+
+// isUnneeded says that nothing confirms the client's views any more, and that this one shows no further violation.
+func (r *report) isUnneeded() bool {
+	return r.message.OmitsEvidence && r.signed != 0 && r.matched == r.signed
+}
+
+// isDelivered reports whether the audit has all that it needs. Any 2f+1 members include an honest one that holds each confirmed write,
+// and two such sets share one. Fewer must keep the receipts, and count only if no faulty member can have held back the forwarding.
+func (r *report) isDelivered() bool {
+	return r.isConfirmed() || r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||
+		(r.hasHonestMember(r.keeping) && (r.hasHonestMember(r.answered) || r.hasAllMembers(r.answered|r.failed|r.late)))
+}
+
+// isDecided reports whether calls need wait for no further member. One member alone could withhold a confirmation.
+func (r *report) isDecided() bool {
+	lacksView := r.hasHonestMember(r.signed&^r.matched) && r.cosigners.IsQuorum(r.signed)
+	return r.isConfirmed() || r.isUnneeded() || lacksView || r.hasHonestMember(r.conflicting) ||
+		r.hasHonestMember(r.answered|r.late) || r.hasAllMembers(r.answered|r.failed|r.late)
+}
+
+// isOpen reports whether the report goes to another member.
+func (r *report) isOpen() bool {
+	if r.view == nil || r.view.step == stepConfirmed || r.isConfirmed() {
+		return false
+	}
+	// Members that cannot reach each other return only their own cosignatures.
+	mayBeConfirmed := r.cosigning != 0 && r.cosigners.IsQuorum(r.cosigning|protocol.MemberSet(1<<len(r.cosigners.Group)-1)&^(r.answered|r.failed|r.late))
+	return !r.isDelivered() || (r.isAwaited && !r.isDecided()) || (r.isRequired && mayBeConfirmed)
+}
+
+// ReportRequest asks the driver to send Message to Member on protocol.RouteReport, once. It may outlast the client's next one.
+type ReportRequest struct {
+	Cosigners *protocol.Cosigners
+	// Member is an index in Cosigners.Group.
+	Member  int
+	Message protocol.ViewReport
+
+	report  *report
+	attempt *reportAttempt
+}
+
+// ReportResult is the verified content of an answer. The zero value stands for a failed request.
+type ReportResult struct {
+	reportTally
+	hasEvidence bool
+}
+
+// VerifyAnswer checks the response. Invalid acknowledgments, cosignatures and evidence count as absent.
+func (r *ReportRequest) VerifyAnswer(answer *protocol.ReportAnswer) (result ReportResult) {
+	for _, acknowledgment := range answer.Acknowledgments {
+		if r.Cosigners.VerifyReportAcknowledgment(&r.Message, &acknowledgment) != nil {
+			continue
+		}
+		member := protocol.MemberSet(1) << acknowledgment.Member
+		if result.signed |= member; acknowledgment.Status == protocol.ViewMatched {
+			result.matched |= member
+		} else if acknowledgment.Status == protocol.ViewConflicting {
+			result.conflicting |= member
+		}
+		if acknowledgment.KeepsReceipts || acknowledgment.Status == protocol.ViewMatched {
+			result.keeping |= member
+		}
+		if acknowledgment.Confirmation != nil {
+			cosigning, _ := r.Cosigners.VerifyDetachedConfirmation(r.Message.View.TreeHead, acknowledgment.Confirmation)
+			result.cosigning |= cosigning
+		}
+	}
+	result.hasEvidence = answer.Evidence != nil && !r.Message.OmitsEvidence && r.Cosigners.Log.VerifyEvidence(answer.Evidence) == nil
+	return result
+}
+
+// IsShareable reports whether the result holds for every report of the same view, whatever its receipts.
+func (r ReportResult) IsShareable() bool { return r.signed != 0 && r.matched == r.signed }

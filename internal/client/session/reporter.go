@@ -1,0 +1,292 @@
+package session
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// After reportTimeout and receiptUploadTime for each receipt, an attempt is late, and the next member is asked. Its answer still counts.
+	// The timeout does not depend on measured round trips, which the provider can inflate.
+	reportTimeout     = 1500 * time.Millisecond
+	receiptUploadTime = 25 * time.Millisecond
+	// Once every member has failed, the delay between attempts doubles from firstRepeatDelay, at most maxReportDoublings times.
+	firstRepeatDelay   = 500 * time.Millisecond
+	maxReportDoublings = 3
+	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
+	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
+	// readPauseDelay is the time without an acknowledged report after which reads under PolicyRequire pause.
+	readPauseDelay = time.Second
+)
+
+// ErrReadsPaused refuses a read under PolicyRequire while the aggregators have not acknowledged the report of an earlier view.
+// The driver starts the read again after Effects.MayResumeReads.
+var ErrReadsPaused = fmt.Errorf("%w, and the aggregators have not acknowledged the report of an earlier response", clienterror.ErrUnconfirmed)
+
+// reportAttempt is the requests that are sent to one member together.
+type reportAttempt struct {
+	member       int
+	reports      []*report
+	pendingCount int
+	lateAt       time.Duration
+}
+
+// reporter sends the open reports to one member at a time, and keeps to a member that serves them.
+type reporter struct {
+	// reports are open, in the order of their next attempts.
+	reports []*report
+	// attempt is nil unless one is in flight and not late.
+	attempt *reportAttempt
+	// member is the next one to ask, modulo the size of the group. It is 0 before the first report.
+	member int
+	// failureCount counts the consecutive attempts that have left a report open. repeatAt is the end of their backoff.
+	failureCount int
+	repeatAt     time.Duration
+	// waitingSince is when the first of the reports was opened, or the latest one acknowledged.
+	waitingSince time.Duration
+}
+
+// drawDuration returns a random duration below limit.
+func (c *Core) drawDuration(limit time.Duration) time.Duration {
+	return limit * time.Duration(c.config.GenerateHash()[0]) / 256
+}
+
+// openReports replaces the reports of view by new ones to the configuration in force.
+func (c *Core) openReports(now time.Duration, view *pendingView) {
+	r, cosigners := &c.reporter, c.log.GetCosigners()
+	if len(r.reports) == 0 && r.failureCount == 0 {
+		r.waitingSince = now
+	}
+	if r.member == 0 && c.config.SelectFirstMember != nil {
+		r.member = len(cosigners.Group) + c.config.SelectFirstMember(cosigners.Group)
+	} else if r.member == 0 {
+		r.member = 1 + int(c.config.GenerateHash()[0])
+	}
+	view.dropReports()
+	template := report{cosigners: cosigners, view: view, isAwaited: view.isAwaited, isRequired: view.isRequired, message: protocol.ViewReport{
+		Log: c.log.ID, View: view.checkpoint, OmitsEvidence: c.state.Violation != "" && c.config.ContinueAfterViolation,
+	}}
+	view.reports = []*report{new(template)}
+	for index := range c.receipts {
+		offered := &c.receipts[index]
+		if offered.view != view || (offered.isReported && offered.report.cosigners.ConfigurationSequence == cosigners.ConfigurationSequence) {
+			continue
+		}
+		if len(view.reports[len(view.reports)-1].message.Receipts) == protocol.MaxUploadedReceipts {
+			view.reports = append(view.reports, new(template))
+		}
+		offered.report, offered.isReported = view.reports[len(view.reports)-1], false
+		offered.report.message.Receipts = append(offered.report.message.Receipts, offered.encoded)
+	}
+	r.reports, r.repeatAt = append(r.reports, view.reports...), 0
+}
+
+// getReportTime returns when advanceReports has work next.
+func (c *Core) getReportTime() time.Duration {
+	r := &c.reporter
+	if r.attempt != nil {
+		return r.attempt.lateAt
+	}
+	earliest := Never
+	if len(r.reports) > 0 {
+		earliest = r.repeatAt
+	}
+	for _, view := range c.confirmation.views {
+		if view.awaitsReport() {
+			earliest = min(earliest, view.reportAt)
+		}
+	}
+	return earliest
+}
+
+// advanceReports starts the next attempt if one is due. Views wait for the running one, so that linked ones share a report.
+func (c *Core) advanceReports(now time.Duration) {
+	r := &c.reporter
+	if r.attempt != nil && now >= r.attempt.lateAt {
+		for _, sent := range r.attempt.reports {
+			sent.late |= 1 << r.attempt.member &^ (sent.answered | sent.failed)
+		}
+		c.endAttempt(now)
+		c.applyReports(now)
+	}
+	if r.attempt != nil {
+		return
+	}
+	for _, view := range c.confirmation.views {
+		if view.awaitsReport() && now >= view.reportAt {
+			if view.reportAt = Never; view.step != stepEnded {
+				view.step, view.reportedSequence = stepAggregators, c.log.FindConfiguration(c.log.Epoch).Sequence
+			}
+			c.openReports(now, view)
+		}
+	}
+	if c.removeClosedReports(); len(r.reports) > 0 && now >= r.repeatAt {
+		c.startAttempt(now)
+	}
+}
+
+func (c *Core) startAttempt(now time.Duration) {
+	r := &c.reporter
+	for _, open := range r.reports { // Replaced members may never answer.
+		if view := open.view; view != nil && open.cosigners.ConfigurationSequence != c.log.FindConfiguration(c.log.Epoch).Sequence {
+			view.reportedSequence = c.log.FindConfiguration(c.log.Epoch).Sequence
+			c.openReports(now, view)
+		}
+	}
+	c.removeClosedReports()
+	group, receiptCount, receiptLimit := r.reports[0].cosigners.Group, 0, maxAttemptReceipts
+	if r.failureCount > 0 {
+		receiptLimit = protocol.MaxUploadedReceipts
+	}
+	first := r.reports[0]
+	if first.hasAllMembers(first.round) {
+		first.round = 0
+	}
+	for first.round&(1<<(r.member%len(group))) != 0 {
+		r.member++
+	}
+	attempt := &reportAttempt{member: r.member % len(group)}
+	for _, open := range r.reports {
+		if count := len(open.message.Receipts); receiptCount+count <= receiptLimit {
+			attempt.reports, receiptCount = append(attempt.reports, open), receiptCount+count
+		}
+	}
+	// Reports that keep failing must not hold up the others.
+	r.reports = append(slices.DeleteFunc(r.reports, func(open *report) bool { return slices.Contains(attempt.reports, open) }), attempt.reports...)
+	for _, sent := range attempt.reports {
+		sent.round |= 1 << attempt.member
+		for member := range group {
+			if member == attempt.member || c.isClosed { // A closing client cannot repeat it.
+				request := &ReportRequest{Cosigners: sent.cosigners, Member: member, Message: sent.message, report: sent, attempt: attempt}
+				request.Message.NeedsForwarding = member == attempt.member
+				c.getEffects().Reports, attempt.pendingCount = append(c.getEffects().Reports, request), attempt.pendingCount+1
+			}
+		}
+	}
+	// A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
+	if r.failureCount >= len(group) && c.state.Violation == "" {
+		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: first.message.View.TreeHead})
+	}
+	attempt.lateAt, r.attempt = now+reportTimeout+time.Duration(receiptCount)*receiptUploadTime, attempt
+}
+
+// endAttempt selects the next member if the attempt has left a report open. A call that waits for the first answers waits for no backoff.
+func (c *Core) endAttempt(now time.Duration) {
+	r, attempt := &c.reporter, c.reporter.attempt
+	r.attempt = nil
+	hasFailed := func(sent *report) bool { return sent.isOpen() || (sent.view == nil && !sent.isDelivered()) }
+	if !slices.ContainsFunc(attempt.reports, hasFailed) {
+		r.failureCount = 0
+		return
+	}
+	r.member, r.failureCount = r.member+1, r.failureCount+1
+	if slices.ContainsFunc(r.reports, func(open *report) bool { return open.isOpen() && open.isAwaited && !open.isDecided() }) {
+		return
+	}
+	if doublingCount := r.failureCount - len(attempt.reports[0].cosigners.Group); doublingCount >= 0 || c.isClosed {
+		delay := firstRepeatDelay << min(max(doublingCount, 0), maxReportDoublings)
+		r.repeatAt = now + delay/2 + c.drawDuration(delay/2)
+	}
+}
+
+func (c *Core) removeClosedReports() {
+	r := &c.reporter
+	count := len(r.reports)
+	if r.reports = deleteAndRelease(r.reports, func(open *report) bool { return !open.isOpen() }); len(r.reports) < count {
+		c.getEffects().MayResumeReads = true
+	}
+	if len(r.reports) == 0 && !slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return view.step != stepConfirmed && view.awaitsReport() }) {
+		r.failureCount = 0
+	}
+}
+
+// areReadsPaused keeps a provider that confirms nothing from turning every read into load on the aggregators.
+func (c *Core) areReadsPaused(now time.Duration) bool {
+	return now-c.reporter.waitingSince > readPauseDelay &&
+		slices.ContainsFunc(c.reporter.reports, func(open *report) bool { return open.isOpen() && !open.hasHonestMember(open.signed) })
+}
+
+// FinishReport ends request. The driver then calls TrustReport.
+func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result ReportResult) {
+	r, sent := &c.reporter, request.report
+	if sent.addTally(result.reportTally); result.signed != 0 {
+		sent.answered |= 1 << request.Member
+	} else {
+		sent.failed |= 1 << request.Member
+	}
+	if sent.hasHonestMember(result.signed) {
+		r.waitingSince, c.getEffects().MayResumeReads = now, true
+	}
+	if result.hasEvidence && request.Message.Log == c.log.ID {
+		c.RecordViolation("an aggregator holds valid evidence against it")
+	}
+	c.markReported(sent)
+	if request.attempt.pendingCount--; r.attempt == request.attempt && r.attempt.pendingCount == 0 {
+		c.endAttempt(now)
+	}
+	if !sent.needsTrust() {
+		c.applyReports(now)
+	}
+	c.advanceReports(now)
+}
+
+// needsTrust reports whether the answers decide the calls only if their signers are in force.
+func (r *report) needsTrust() bool { return r.isConfirmed() || r.hasHonestMember(r.conflicting) }
+
+// TrustReport applies the confirmation or the conflict that the answers to request show. The driver calls
+// it once it has a recent status of the log, because replaced members may all be faulty.
+func (c *Core) TrustReport(now time.Duration, request *ReportRequest) {
+	s, sent, view := &c.confirmation, request.report, request.Message.View
+	if !sent.needsTrust() || request.Message.Log != c.log.ID {
+		return
+	}
+	if s.isAwaitingFirstStatus {
+		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.TrustReport(now, request) })
+		return
+	}
+	switch sent.isTrusted = true; {
+	case !c.log.isCosigning(sent.cosigners.ConfigurationSequence):
+		if sent.view != nil {
+			sent.view.restartReport(now)
+		}
+	case sent.isConfirmed():
+		c.confirmViews(now, view.TreeHead, nil)
+	default:
+		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", view.Size))
+		if containsHead(c.state.Views.checkpoints, view.TreeHead) { // The server could never extend it.
+			c.addUnlinkedView(view)
+			c.state.Views, c.isStateChanged = c.state.Views.remove(view), true
+		}
+	}
+	c.applyReports(now)
+	c.advanceReports(now)
+}
+
+// applyReports takes the views whose reports are decided to the last step.
+func (c *Core) applyReports(now time.Duration) {
+	s := &c.confirmation
+	for _, view := range s.views {
+		isUndecided := func(sent *report) bool {
+			return (sent.needsTrust() && !sent.isTrusted) || (sent.isOpen() && !sent.isDecided())
+		}
+		if view.step != stepAggregators || slices.ContainsFunc(view.reports, isUndecided) {
+			continue
+		}
+		first := view.reports[0]
+		s.lacksQuorum, view.isAdopted, view.step = !first.cosigners.IsQuorum(first.signed), first.hasHonestMember(first.signed), stepStatus
+		switch {
+		case c.state.Violation != "":
+			c.endView(now, view, nil)
+		case (s.statusErr == nil || view.isAdopted || now < s.statusRetryAt) && now < s.statusExpiresAt:
+			c.applyStatus(now, view)
+		default:
+			c.startStatusQuery()
+		}
+	}
+	c.evictReceipts()
+	c.releaseViews()
+}
