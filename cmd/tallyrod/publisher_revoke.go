@@ -98,7 +98,7 @@ func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, m
 
 // findRevokedKeyHash returns the value hash of the last registration before revocation. It needs the log's entries only if no record names that version.
 func findRevokedKeyHash(command *cobra.Command, flags *writeFlags, revocation *protocol.Write, records []protocol.Write) (keyHash protocol.Hash, err error) {
-	lastVersion := revocation.Version - 1
+	lastVersion := revocation.GetPreviousVersion()
 	for version := lastVersion; version > 0 && lastVersion-version < maxRepeatedRevocations; version-- {
 		if index := slices.IndexFunc(records, func(record protocol.Write) bool { return record.RegistrationVersion == version }); index >= 0 {
 			return protocol.HashBytes(records[index].Signer[:]), nil

@@ -143,13 +143,17 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 	}
 }
 
-func (a *aggregator) handleRetire(_ context.Context, retirement *protocol.Transaction) (last wire.Message, err error) {
+func (a *aggregator) handleRetire(_ context.Context, retirement *protocol.Transaction) (_ wire.Message, err error) {
 	sealed := wire.Encode(retirement)
 	if err := audit.CheckRetirement(sealed, a.ledgerID, a.identity); err != nil {
 		return nil, err
 	}
-	if !a.step(func(core *audit.Core) { last, err = core.Retire(sealed) }) {
+	var last *protocol.LastHead
+	var deletions []protocol.Write
+	if !a.step(func(core *audit.Core) { last, err = core.Retire(sealed); deletions = core.ListUnconfirmedDeletions() }) {
 		return nil, errStopped
+	} else if err != nil {
+		return nil, err
 	}
-	return last, err
+	return &protocol.RetireResponse{LastHead: *last, Deletions: deletions}, nil
 }

@@ -94,8 +94,8 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 }
 
 // stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified
-// answers, each once for every configuration that has its signer in group 0, and the failures of the other members.
-func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]protocol.LastHead, []error) {
+// answers, each once for every configuration that has its signer in group 0, their pending deletions, and the failures of the other members.
+func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]protocol.LastHead, []protocol.Write, []error) {
 	sealed := protocol.Transaction{Retire: new(protocol.Retirement)}.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
 	request, identity := protocol.Layout(func(c *wire.Codec) { c.Fixed(sealed) }), protocol.NewLog(log.Descriptor(), nil)
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
@@ -106,11 +106,12 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 		time.AfterFunc(tieBreakTimeout, cancel)
 	}
 	members := mirror.ListAggregators(log.Configurations)
-	problems := make([]error, len(members))
+	problems, deletions := make([]error, len(members)), make([][]protocol.Write, len(members))
 	for index, member := range members {
 		calls.Go(func() {
-			var last protocol.LastHead
+			var last protocol.RetireResponse
 			if wait.Until(ctx, retryInterval, func() (bool, error) {
+				last = protocol.RetireResponse{}
 				err := m.remote.NewSource(ctx, member)(protocol.RouteRetire, request, &last)
 				if err == nil {
 					err = last.VerifySigner(m.remote.Genesis.ID(), identity, member.PublicKey)
@@ -122,7 +123,7 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 			}) != nil {
 				return
 			}
-			problems[index] = nil
+			problems[index], deletions[index] = nil, last.Deletions
 			heads.Update(func(all *[]protocol.LastHead) { *all = slices.Concat(*all, listMemberHeads(log, member, last.Head)) })
 			if all := heads.Load(); hasQuorum(log, all) && slices.ContainsFunc(all, func(other protocol.LastHead) bool { return other.Head != last.Head }) {
 				time.AfterFunc(tieBreakTimeout, cancel)
@@ -132,7 +133,7 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 		})
 	}
 	calls.Wait()
-	return heads.Load(), problems
+	return heads.Load(), slices.Concat(deletions...), problems
 }
 
 // listMemberHeads returns head, without a signature, for each configuration of log that has member in group 0.

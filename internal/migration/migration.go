@@ -197,7 +197,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 		m.Mirror.Logger.Warn("no server answers, so the successor lacks any unconfirmed writes that only the servers have; their writers submit them again")
 	}
 	signedSize = max(signedSize, log.Progress.Saved.Size)
-	lastHeads, problems := m.stopCosigning(ctx, &log)
+	lastHeads, deletions, problems := m.stopCosigning(ctx, &log)
 	if !hasQuorum(&log, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
@@ -207,6 +207,9 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	if err == nil {
 		err = m.resolveConflicts(state)
+	}
+	if err == nil {
+		err = state.applyPendingDeletions(deletions)
 	}
 	if err != nil {
 		return nil, errors.Join(err, errors.Join(problems...))

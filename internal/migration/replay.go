@@ -28,11 +28,13 @@ const (
 	OutcomeDropped Outcome = "dropped"
 	// OutcomeConflict is of a key that has different writes on two branches, either of which may have been confirmed. The key is deleted.
 	OutcomeConflict Outcome = "conflict"
+	// OutcomeForced is a forced deletion that the aggregators held and the log lacked. It is in the successor's initial state.
+	OutcomeForced Outcome = "forced"
 )
 
 // LaterWrite is a write after the state in the mirror's store.
 type LaterWrite struct {
-	// Index is the position in the old log. It is nil for a record of the store whose value is missing.
+	// Index is the position in the old log. It is nil for a record of the store whose value is missing, and with OutcomeForced.
 	Index     *uint64       `json:"index,omitempty"`
 	Key       string        `json:"key"`
 	Version   uint64        `json:"version"`

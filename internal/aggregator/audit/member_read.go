@@ -23,13 +23,29 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 		return nil, nil, err
 	}
 	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
-	for index := range keys {
-		claims[index] = c.claimRecord(records[index], confirmedSize)
+	deletedKeys := c.listUnappliedKeys()
+	for index, key := range keys {
+		if registrationKey, _ := protocol.GetRegistrationKey(key); deletedKeys[key] || deletedKeys[registrationKey] {
+			claims[index].Kind = protocol.ClaimDeletionPending
+		} else {
+			claims[index] = c.claimRecord(records[index], confirmedSize)
+		}
 	}
 	if !c.containsHead(head) {
 		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "a snapshot has replaced this aggregator's log")
 	}
 	return membership, claims, nil
+}
+
+// listUnappliedKeys returns the keys of the forced deletions that the log has not made invalid.
+func (c *Core) listUnappliedKeys() map[string]bool {
+	keys := map[string]bool{}
+	for _, held := range c.forced.pending {
+		if !held.isDropped && (held.invalidHead.Size == 0 || !c.containsHead(held.invalidHead)) {
+			keys[held.Key] = true
+		}
+	}
+	return keys
 }
 
 // findReadSuspension returns the cause for which the log may lack a confirmed write, or a migration may lack one of the log.

@@ -43,8 +43,19 @@ func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}
 	c.refreshLog()
-	last := membership.SignLastHead(c.getLastHead(), membership.Member, c.config.Key)
+	last := membership.SignLastHead(c.getLastHead(), membership.Member, c.config.Key, c.ListUnconfirmedDeletions()...)
 	return &last, c.err
+}
+
+// ListUnconfirmedDeletions returns the forced deletions that the last head signs. It includes those that the log has applied
+// without a confirmation, because a migration may prefer another branch.
+func (c *Core) ListUnconfirmedDeletions() (deletions []protocol.Write) {
+	for _, held := range c.forced.pending {
+		if !held.isDropped {
+			deletions = append(deletions, held.Write)
+		}
+	}
+	return deletions
 }
 
 // requestLastConfirmation asks the servers of a retired log for the cosignatures that the peers do not show. It does so at once, because the servers may stop.

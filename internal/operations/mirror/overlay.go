@@ -72,6 +72,19 @@ func (o *Overlay) ApplyBranchPage(page *follow.Page, previousWrites map[string]p
 	return nil
 }
 
+// ApplyForcedDeletion applies deletion, which is in no entry, if it is a valid forced deletion.
+func (o *Overlay) ApplyForcedDeletion(deletion protocol.Write) (isApplied bool, err error) {
+	current, err := o.ReadRecord(deletion.Key)
+	if err != nil || !deletion.IsForced {
+		return false, err
+	}
+	deletion.SetReplacedVersion(current.GetVersion())
+	if violation, err := o.findViolation(&deletion, o.base.Log.VerifyWriteSignature(&deletion) == nil, nil); err != nil || violation != "" {
+		return false, err
+	}
+	return true, o.SetRecord(&deletion)
+}
+
 func (o *Overlay) findViolation(write *protocol.Write, isSigned bool, previousWrites map[string]protocol.Hash) (string, error) {
 	if !isSigned {
 		return "invalid signature", nil

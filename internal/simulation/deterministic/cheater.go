@@ -172,6 +172,10 @@ func (s *cheater) startCheat() {
 	}
 	if s.cheat.forks {
 		s.side = s.forkLog()
+		if s.cheat.splitsAggregators && w.plan.auditSchedule == nil && w.plan.cheatSlot%2 == 0 { // The write is then on both branches.
+			s.side.appendEntry(protocol.Entry{Write: w.main.getRecord()}, w.main.getRecord())
+			w.readBranch(s.side, recordKey)
+		}
 	} else {
 		w.applyWrites(w.main, w.newWrite(staleRecord.Version+1))
 	}

@@ -13,7 +13,8 @@ var memberReadMutants = map[string]mutant{
 	"member read with 2f peer heads": {Confirmation, []patch{{memberReadCorePath, "!c.containsEveryPeerHead(membership)", "!c.hasRecoveredHeads()"}}},
 }
 
-var memberReadSuspensionMutants = map[string]mutant{
+var memberReadCheatMutants = map[string]mutant{
 	"member read after the retirement": {Rule, []patch{{memberReadCorePath, "case c.suspension.isRetired:", "case false:"}}},
 	"member read before catching up":   {Confirmation, []patch{{memberReadCorePath, "!c.cosigner.hasCaughtUp &&", "false &&"}}},
+	"member read ignores the branch":   {Confirmation, []patch{{memberReadProtocolPath, "isQuorum = g.hasCommonAnchor(agreeing, index)", "_ = index"}}},
 }
