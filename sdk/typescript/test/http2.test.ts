@@ -33,7 +33,7 @@ test("closing a connection fails its incomplete downloads", async (context) => {
 });
 
 test("a held request outlasts the silence timeout while its server answers pings", async (context) => {
-  const { connection, response } = await sendToServer(context, (outgoing) => setTimeout(() => outgoing.end(), 4000));
+  const { connection, response } = await sendToServer(context, (outgoing) => setTimeout(() => outgoing.end(), 6500));
   assert.equal(response.status, 200);
   connection.close();
 });

@@ -27,16 +27,21 @@ function createCluster(
   return { urls, callServer };
 }
 
-test("an overload starts one spare node, and an outage every node", (context) =>
+test("an overload or a short outage starts one spare node", (context) =>
   runInVirtualTime(context, async () => {
-    for (const [firstStatus, expectedCount] of [
-      [429, 2],
-      [503, 12],
-    ] as const) {
+    for (const firstStatus of [429, 503]) {
       const { urls, callServer } = createCluster(12, (_, requestCount) => (requestCount > 0 ? 200 : firstStatus));
       await callServer();
-      assert.equal(new Set(urls).size, expectedCount);
+      assert.equal(new Set(urls).size, 2);
     }
+  }));
+
+test("a call passes 6 unavailable nodes within its timeout, and 11 that are down at once", (context) =>
+  runInVirtualTime(context, async () => {
+    await createCluster(12, (index) => (index < 6 ? 503 : 200)).callServer();
+    const startedAt = performance.now();
+    await createCluster(12, (index) => (index < 11 ? Promise.reject(new Error("connection refused")) : 200)).callServer();
+    assert.equal(performance.now() - startedAt, 0);
   }));
 
 test("a session uses one replica and repeats no request, at round trips from 1 to 600 ms", (context) =>

@@ -1,9 +1,11 @@
 // The load that one client adds during a stall or an outage, in virtual time.
 import assert from "node:assert/strict";
+import dns from "node:dns";
 import { test } from "node:test";
 import { Scope } from "../src/concurrency/scope.js";
 import type { Transport } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
+import { connectTls } from "../src/routing/node-tls.js";
 import { Nodes } from "../src/routing/nodes.js";
 import { expectFailure } from "./expected-failure.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
@@ -22,7 +24,7 @@ function createCaller(edgeCount: number, transport: Transport): (isWrite?: boole
 test("a stalled cluster gets few connections", (context) =>
   runInVirtualTime(context, async () => {
     for (const [edgeCount, expectedCount] of [
-      [0, 4],
+      [0, 3],
       [2, 2],
     ] as const) {
       const urls = new Set<string>();
@@ -44,6 +46,49 @@ test("a call passes two silent edges within its timeout", (context) =>
     const callServer = createCaller(2, ({ url }) => sleep(/:[01]\//.test(url) ? 1e6 : 10).then(() => ({ status: 200, body: [] })));
     await assert.doesNotReject(Promise.all(Array.from({ length: 40 }, (_, index) => sleep(500 * index).then(() => callServer()))));
   }));
+
+const BUSY_RESPONSE = { status: 429, body: [new TextEncoder().encode("busy; retry after 500 ms")] };
+
+test("a retry time paces all reads on the open connection", (context) =>
+  runInVirtualTime(context, async () => {
+    const [urls, overloadEndsAt] = [new Set<string>(), performance.now() + 1500];
+    let refusalCount = 0;
+    const callServer = createCaller(0, async ({ url }) => {
+      urls.add(url);
+      await sleep(10);
+      if (performance.now() >= overloadEndsAt) return { status: 200, body: [] };
+      refusalCount++;
+      return BUSY_RESPONSE;
+    });
+    await Promise.all(Array.from({ length: 20 }, (_, index) => sleep(50 * index).then(() => callServer())));
+    assert.equal(urls.size, 1);
+    assert.ok(refusalCount <= 3, `${refusalCount} requests were refused`);
+  }));
+
+test("an overload sheds the backlog of reads, and the client then leaves its replica", (context) =>
+  runInVirtualTime(context, async () => {
+    let firstUrl: string | undefined;
+    const callServer = createCaller(0, ({ url }) =>
+      sleep(10).then(() => (url === (firstUrl ??= url) ? BUSY_RESPONSE : { status: 200, body: [] })),
+    );
+    const [startedAt, refused] = [performance.now(), callServer()];
+    await sleep(100);
+    await assert.rejects(callServer(), { code: "unavailable", status: 429 });
+    await refused;
+    assert.ok(performance.now() - startedAt >= 4000, "the client left a live replica early");
+  }));
+
+test("a connection outlasts a slow resolver", async (context) => {
+  context.mock.timers.enable({ apis: ["setTimeout"] });
+  const lookupError = new Error("the resolver's own error");
+  context.mock.method(dns, "lookup", (_: string, __: unknown, callback: (error: Error) => void) =>
+    setImmediate(() => {
+      context.mock.timers.tick(40_000);
+      setImmediate(callback, lookupError);
+    }),
+  );
+  await assert.rejects(connectTls(new URL("https://localhost:1"), undefined, [], new Map()), lookupError);
+});
 
 async function measurePaddedCall(isWrite: boolean, recordCount = 0): Promise<number> {
   async function* sendPadding(): AsyncGenerator<Uint8Array> {

@@ -2,13 +2,18 @@ import type { Scope } from "../concurrency/scope.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { describeError } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
+import type { DialBudget } from "./budget.js";
 import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS, type RoundTrip } from "./round-trip.js";
-import { getHttpStatus, OVERLOADED_STATUS } from "./status-error.js";
+import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS } from "./status-error.js";
 
 const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 /** Bounds the wait for a node that is slow but answers other calls. */
 const MAX_BUSY_WAIT_MS = 1500;
+/** How long a replica that refuses with a retry time keeps its client from dialing another. */
+const MAX_OVERLOAD_WAIT_MS = 4000;
+/** How often a waiting call looks for a refund, or for a connection that another call has opened. */
+const BUDGET_POLL_INTERVAL_MS = 50;
 /** How long a call goes on with the remaining nodes after most have refused it. */
 const REFUSAL_TIMEOUT_MS = 2000;
 /** How long after its last answer a connection is assumed to be open. `fetch` does not tell. */
@@ -19,15 +24,16 @@ export const MAX_DOWNLOAD_MS_PER_BYTE = 0.06;
 /** What all calls of a client have seen of one node. Times are those of `performance.now`. */
 export class NodeHealth {
   answeredAt = -Infinity;
+  /** Unlike `answeredAt`, it includes every HTTP status. */
+  respondedAt = -Infinity;
   /** Until then, the node is tried last. */
   suspendedUntil = 0;
-  /** The number of unanswered reads and writes, which has not been 0 since `busySince`. */
+  /** The number of unanswered reads and writes. */
   callCount = 0;
-  busySince = 0;
 
   /** Reports whether a request at `time` probably needs no handshake. */
   isConnected(time: number): boolean {
-    return time < this.answeredAt + CONNECTION_LIFETIME_MS;
+    return time < this.respondedAt + CONNECTION_LIFETIME_MS;
   }
 }
 
@@ -45,8 +51,6 @@ export interface CallPlan<T> {
   hedgesToAll?: boolean;
   /** The age at which any attempt is late. A call with a deadline needs it, because the provider can inflate the round trip. */
   maxHedgeDelayMs?: number;
-  /** Returns the time before which a node that was not tried gets no attempt. */
-  getStartTime?: (endpoint: Endpoint, now: number) => number;
   /** Selects the errors after which a node is not tried again (default: refusals). */
   isFinal?: (error: unknown) => boolean;
 }
@@ -57,6 +61,15 @@ interface HedgedPlan<T> extends CallPlan<T> {
   attempt: (endpoint: Endpoint, onProgress: (byteCount: number) => void) => Promise<T>;
   getHealth: (endpoint: Endpoint) => NodeHealth;
   onSilence: (endpoint: Endpoint) => void;
+  replicas?: ReplicaPlan | undefined;
+}
+
+/** What a read or a write adds to its call. */
+export interface ReplicaPlan {
+  budget: DialBudget;
+  hasEdges: boolean;
+  needsDial: (endpoint: Endpoint) => boolean;
+  onOverload: (refusal: unknown) => void;
 }
 
 /** One node of a call. A `late` attempt goes on, but needs a replacement. */
@@ -87,6 +100,8 @@ export class HedgedCall<T> {
   #overloadCount = 0;
   #firstOverloadAt = 0;
   #pausedUntil = 0;
+  /** No attempt at an unconnected node starts earlier. */
+  #firstDialAt = 0;
   #lastRefusalAt = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   /** Is undefined once the call has ended. */
@@ -148,13 +163,16 @@ export class HedgedCall<T> {
     if (this.#targets.length - this.#listTargets("succeeded", "refused").length < missingCount) return this.#finish();
     const isHedgingToAll = this.plan.hedgesToAll && this.#targets[this.#neededCount]?.state !== "unstarted";
     if (timelyCount < missingCount || isHedgingToAll) {
-      const candidate = this.#selectCandidate(now);
-      if (2 * this.#listTargets("refused").length > this.#targets.length && timelyCount === 0 && candidate?.state !== "unstarted") {
+      const getStartTime = (target: Target) => Math.max(target.retryAt, this.#getDialTime(target, now));
+      const [candidate] = this.#listTargets("unstarted", "failed").sort((first, second) => getStartTime(first) - getStartTime(second));
+      const hasUnstarted = this.#listTargets("unstarted").length > 0;
+      if (this.plan.replicas && hasUnstarted) wakeTimes.push(now + BUDGET_POLL_INTERVAL_MS);
+      if (2 * this.#listTargets("refused").length > this.#targets.length && timelyCount === 0 && !hasUnstarted) {
         if (now >= this.#lastRefusalAt + REFUSAL_TIMEOUT_MS) return this.#finish();
         wakeTimes.push(this.#lastRefusalAt + REFUSAL_TIMEOUT_MS);
       }
       if (candidate) {
-        const startAt = Math.max(candidate.retryAt, this.#pausedUntil);
+        const startAt = Math.max(getStartTime(candidate), this.#pausedUntil);
         if (startAt <= now) return this.#startAttempt(candidate, now);
         wakeTimes.push(startAt);
       }
@@ -172,19 +190,19 @@ export class HedgedCall<T> {
     return lateAt;
   }
 
-  /** Returns the first node that was not tried, or else the next to retry. An overloaded call stays with two nodes at first, because each further one costs a handshake. */
-  #selectCandidate(now: number): Target | undefined {
-    for (const target of this.#listTargets("unstarted")) target.retryAt = this.plan.getStartTime?.(target.endpoint, now) ?? 0;
-    const prefersOverloaded =
-      this.#overloadCount > 1 && now - this.#firstOverloadAt < MAX_BACKOFF_MS && this.#neededCount === 1 && !this.plan.hedgesToAll;
-    const getRank = ({ error }: Target) => Number(!prefersOverloaded || getHttpStatus(error) !== OVERLOADED_STATUS);
-    return this.#listTargets("unstarted", "failed").sort(
-      (first, second) => getRank(first) - getRank(second) || first.retryAt - second.retryAt,
-    )[0];
+  /** Returns the time before which `target` may not be dialed, or 0. The first attempt is free. */
+  #getDialTime({ endpoint, state }: Target, now: number): number {
+    const { replicas, getHealth } = this.plan;
+    if (this.#targets[0]?.state === "unstarted" || !(replicas?.needsDial(endpoint) ?? !getHealth(endpoint).isConnected(now))) return 0;
+    const budgetAt = replicas?.budget.getDialTime(this.#startedAt, this.#listTargets("running", "late").length > 0) ?? 0;
+    const dialAt = Math.max(budgetAt, state === "unstarted" ? this.#firstDialAt : 0);
+    return dialAt > now ? dialAt : 0;
   }
 
   #startAttempt(target: Target, now: number): void {
-    const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTrip } = this.plan;
+    const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTrip, replicas } = this.plan;
+    if (this.#targets[0]?.state !== "unstarted" && replicas?.needsDial(target.endpoint))
+      replicas.budget.spend(getHealth(target.endpoint), replicas.hasEdges);
     const delayMs = hedgeDelayMs + holdMs;
     const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
     Object.assign(target, { state: "running", startedAt: now, dueAt });
@@ -199,6 +217,7 @@ export class HedgedCall<T> {
   }
 
   #recordSuccess(target: Target, result: T): void {
+    if (target.state === "late") this.plan.replicas?.budget.recordSlowAnswer();
     target.state = "succeeded";
     if (this.#results.push(result) >= this.#neededCount && (this.plan.isComplete?.(this.#results) ?? true)) this.#finish?.();
     else this.#advance();
@@ -212,13 +231,31 @@ export class HedgedCall<T> {
     if (target.state === "refused") {
       this.#lastRefusalAt = now;
     } else if (getHttpStatus(error) === OVERLOADED_STATUS) {
-      // One other node is tried at once. After that the whole call backs off, so the nodes' number does not multiply the overload.
-      if (++this.#overloadCount === 1) this.#firstOverloadAt = now;
-      target.retryAt = now + computeBackoff(now - this.#firstOverloadAt);
-      if (this.#overloadCount > 1) this.#pausedUntil = target.retryAt;
+      this.#recordOverload(target, now);
     } else {
       target.retryAt = now + computeBackoff((now - this.#startedAt) / 4);
     }
+    const retryAfterMs = getRetryAfterMs(error);
+    if (retryAfterMs > 0) target.retryAt = Math.max(target.retryAt, now + retryAfterMs * (1 + Math.random() / 2));
     this.#advance();
+  }
+
+  /**
+   * Lets one other node be tried at once. After that the whole call backs off, so the nodes' number does not multiply the overload.
+   * A refusal with a retry time comes from a live node and not from a proxy's rate limit, so that other node must already be connected.
+   */
+  #recordOverload(target: Target, now: number): void {
+    const { replicas, hedgesToAll, maxHedgeDelayMs = Infinity } = this.plan;
+    const retryAfterMs = getRetryAfterMs(target.error);
+    if (++this.#overloadCount === 1) this.#firstOverloadAt = now;
+    target.retryAt = now + computeBackoff(now - this.#firstOverloadAt);
+    if (this.#overloadCount > 1) this.#pausedUntil = Math.max(target.retryAt, now + retryAfterMs);
+    replicas?.onOverload(target.error);
+    if (replicas && retryAfterMs > 0) {
+      this.#firstDialAt = this.#firstOverloadAt + MAX_OVERLOAD_WAIT_MS;
+      replicas.budget.recordSlowAnswer();
+    } else if (this.#neededCount === 1 && !hedgesToAll && (retryAfterMs > 0 || this.#overloadCount > 1)) {
+      this.#firstDialAt = Math.max(this.#firstDialAt, this.#firstOverloadAt + Math.min(MAX_BACKOFF_MS, maxHedgeDelayMs));
+    }
   }
 }

@@ -9,6 +9,14 @@ const PING_TIMEOUT_MS = 10_000;
 /** A connection counts as dead, as after a change of network, if a request is aborted after this long without a response byte. */
 export const SILENCE_TIMEOUT_MS = 1500;
 
+/** Outlasts a short stall of the node, after which a further handshake would only delay its recovery. */
+const STALL_TIMEOUT_MS = 4000;
+
+/** Returns the header with the remaining time of `request`. A browser sends none, because it would need a CORS preflight. */
+export function getTimeoutHeader({ timeoutMs }: TransportRequest): Record<string, number> {
+  return timeoutMs === undefined ? {} : { "tallyrod-timeout": Math.max(Math.ceil(timeoutMs), 1) };
+}
+
 /** One HTTP/2 connection. It keeps the process alive only while it has a request. */
 export class Http2Connection {
   readonly #session: http2.ClientHttp2Session;
@@ -37,9 +45,15 @@ export class Http2Connection {
   }
 
   /** Sends `request` on a new stream. */
-  sendRequest({ url, body, signal }: TransportRequest): Promise<TransportResponse> {
+  sendRequest(request: TransportRequest): Promise<TransportResponse> {
+    const { url, body, signal } = request;
     return new Promise((resolve, reject) => {
-      const stream = this.#session.request({ ":method": "POST", ":path": new URL(url).pathname, "content-length": body.length });
+      const stream = this.#session.request({
+        ":method": "POST",
+        ":path": new URL(url).pathname,
+        "content-length": body.length,
+        ...getTimeoutHeader(request),
+      });
       const [sentAt, bytesRead] = [performance.now(), this.socket.bytesRead];
       if (this.#requestCount++ === 0) this.#session.ref();
       this.#watchSilence(stream, body.length);
@@ -71,7 +85,7 @@ export class Http2Connection {
     const sendPing = () => {
       if (!isSilent()) return;
       this.#session.ping(() => undefined);
-      const timeoutMs = SILENCE_TIMEOUT_MS + this.handshakeMs + this.#requestByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
+      const timeoutMs = STALL_TIMEOUT_MS + this.handshakeMs + this.#requestByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
       // A blocked event loop runs its timers before it reads the answer.
       timer = setTimeout(() => setImmediate(() => isSilent() && this.close()), timeoutMs);
     };

@@ -9,7 +9,10 @@ import type { SessionCache } from "./transport.js";
 const ED25519_KEY_PREFIX = "302a300506032b6570032100";
 /** Asks a node for the certificate of its own key, whatever the SNI name. */
 const PINNED_PROTOCOL = "tallyrod-pinned";
+/** Covers TCP and TLS. The resolver has its own timeout for each nameserver. */
 const HANDSHAKE_TIMEOUT_MS = 10_000;
+/** Covers a proxy's own name resolution and connection attempts. */
+const TUNNEL_TIMEOUT_MS = 60_000;
 
 function verifyPeer(socket: tls.TLSSocket, pinnedKey: Hex | undefined): void {
   if (socket.authorized || socket.isSessionReused()) return;
@@ -32,19 +35,23 @@ export async function connectTls(
   const sessionKey = `${address}/${pinnedKey ?? ""}`;
   const session = sessions.get(sessionKey);
   const timeout = new AbortController();
-  const timer = setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref();
+  let timer: ReturnType<typeof setTimeout> | undefined;
+  const startTimer = () => (timer ??= setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref());
   let socket: tls.TLSSocket | undefined;
   try {
+    const tunnel = await openTunnel(address, AbortSignal.timeout(TUNNEL_TIMEOUT_MS));
     socket = tls.connect({
       host,
       port,
-      socket: await openTunnel(address, timeout.signal),
+      socket: tunnel,
       servername: isIP(host) ? undefined : host,
       session: session && Buffer.from(session),
       ALPNProtocols: pinnedKey ? [...protocols, PINNED_PROTOCOL] : protocols,
       minVersion: "TLSv1.3",
       rejectUnauthorized: false, // verifyPeer decides
     });
+    if (tunnel ?? isIP(host)) startTimer();
+    else socket.once("lookup", startTimer);
     await once(socket.setNoDelay().unref(), "secureConnect", { signal: timeout.signal });
     verifyPeer(socket, pinnedKey);
     return socket.on("session", (ticket) => sessions.set(sessionKey, ticket));

@@ -5,7 +5,7 @@ import type { TLSSocket } from "node:tls";
 import { runDetached } from "../concurrency/scope.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
-import { Http2Connection, SILENCE_TIMEOUT_MS } from "./node-http2.js";
+import { getTimeoutHeader, Http2Connection, SILENCE_TIMEOUT_MS } from "./node-http2.js";
 import { connectTls } from "./node-tls.js";
 import type { SessionCache, Transport, TransportRequest, TransportResponse } from "./transport.js";
 
@@ -14,9 +14,10 @@ export const MAX_NODE_COUNT = 512;
 /** A larger request gets a connection of its own, so that no other waits behind it. */
 const MAX_MULTIPLEXED_BYTES = 64 << 10;
 
-function sendWithHttp1({ url, body, signal }: TransportRequest, tlsAgent?: https.Agent): Promise<TransportResponse> {
+function sendWithHttp1(call: TransportRequest, tlsAgent?: https.Agent): Promise<TransportResponse> {
+  const { url, body, signal } = call;
   return new Promise((resolve, reject) => {
-    const request = (tlsAgent ? https : http).request(url, { method: "POST", agent: tlsAgent });
+    const request = (tlsAgent ? https : http).request(url, { method: "POST", agent: tlsAgent, headers: getTimeoutHeader(call) });
     // The signal also aborts after a complete response, whose connection must stay in the pool.
     let response: http.IncomingMessage | undefined;
     const sentAt = performance.now();

@@ -5,9 +5,11 @@ import { decodeText, generateRandomHex, type Hex, ZERO_HASH } from "../protocol/
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { hashKey } from "../protocol/hash.js";
-import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, NodeHealth } from "./hedge.js";
+import { DialBudget } from "./budget.js";
+import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, NodeHealth, type ReplicaPlan } from "./hedge.js";
+import { Limiter } from "./limiter.js";
 import { RoundTrip } from "./round-trip.js";
-import { getHttpStatus, StatusError } from "./status-error.js";
+import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS, StatusError } from "./status-error.js";
 import { readBody, type Transport } from "./transport.js";
 
 /** How long a node that failed or stayed silent is tried last. */
@@ -27,10 +29,6 @@ const TRIAL_DELAY_MS = 3000;
 const MAX_WRITE_RESPONSE_BYTES = 512 << 10;
 /** Exceeds what one key without its value adds to the response to a read. */
 const MAX_RECORD_BYTES = 10 << 10;
-/** So many silent replicas indicate a stall of the cluster. */
-const MIN_STALLED_COUNT = 2;
-const MIN_STALL_DELAY_MS = 750;
-const MAX_STALL_DELAY_MS = 4000;
 
 /** Lets a caller end its call between two attempts. */
 export interface AttemptHook {
@@ -79,6 +77,9 @@ export class Nodes {
   readonly roundTrip = new RoundTrip();
   /** The cluster replicates each copy of a write, so the hedge delay of reads would multiply the writes just when they are slow. */
   readonly #writeLatency = new RoundTrip();
+  readonly #budget = new DialBudget();
+  readonly #readLimiter = new Limiter();
+  readonly #writeLimiter = new Limiter();
   readonly #health = new BoundedMap<string, NodeHealth>(512);
   /** The size of the running large requests, which share the uplink. */
   #uploadByteCount = 0;
@@ -135,6 +136,7 @@ export class Nodes {
           pinnedKey: endpoint.publicKey === ZERO_HASH ? undefined : endpoint.publicKey,
           body,
           signal,
+          timeoutMs: scope.deadline?.remainingMs,
         });
         return { status: response.status, content: await readBody(response, onProgress) };
       };
@@ -142,8 +144,12 @@ export class Nodes {
         signal.throwIfAborted();
         throw new TallyrodError("unavailable", `${url}: ${describeError(error)}`);
       });
-      if (status !== 200) throw new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
-      Object.assign(this.#getHealth(endpoint), { answeredAt: performance.now(), suspendedUntil: 0 });
+      const health = this.#getHealth(endpoint);
+      const refusal = status === 200 ? undefined : new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
+      health.respondedAt = performance.now();
+      if (!refusal || (status === OVERLOADED_STATUS && refusal.retryAfterMs > 0))
+        Object.assign(health, { answeredAt: health.respondedAt, suspendedUntil: 0 });
+      if (refusal) throw refusal;
       return content;
     });
   }
@@ -154,17 +160,26 @@ export class Nodes {
     provider: Provider,
     { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls, beforeAttempt }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
-    const servers = this.#orderServers(provider, avoidedUrls);
-    const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
-    const results = await this.#runCall(scope, {
-      endpoints: included.length > 0 ? included : servers,
-      route,
-      request,
-      beforeAttempt,
-      parse: (encoded, server) => ({ encoded, server }),
-      latency: isWrite ? this.#writeLatency : this.roundTrip,
-      maxResponseBytes: isWrite || recordCount > 0 ? MAX_WRITE_RESPONSE_BYTES + recordCount * MAX_RECORD_BYTES : Infinity,
-      getStartTime: (endpoint, now) => this.#getStartTime(provider, endpoint, now),
+    const limiter = isWrite ? this.#writeLimiter : this.#readLimiter;
+    const replicas: ReplicaPlan = {
+      budget: this.#budget,
+      hasEdges: provider.edges.length > 0,
+      needsDial: (endpoint) => this.#needsDial(endpoint),
+      onOverload: (refusal) => limiter.recordRefusal(refusal, !isWrite && getRetryAfterMs(refusal) > 0),
+    };
+    const results = await limiter.run(scope, () => {
+      const servers = this.#orderServers(provider, avoidedUrls);
+      const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
+      const call = {
+        endpoints: this.#admitFirstAttempt(included.length > 0 ? included : servers, replicas.hasEdges),
+        route,
+        request,
+        beforeAttempt,
+        parse: (encoded: Uint8Array, server: Endpoint) => ({ encoded, server }),
+        latency: isWrite ? this.#writeLatency : this.roundTrip,
+        maxResponseBytes: isWrite || recordCount > 0 ? MAX_WRITE_RESPONSE_BYTES + recordCount * MAX_RECORD_BYTES : Infinity,
+      };
+      return this.#runCall(scope, call, replicas);
     });
     const result = getElement(results, 0);
     this.#currentUrl = result.server.url;
@@ -181,16 +196,19 @@ export class Nodes {
     return this.#runCall(scope, { ...call, endpoints: this.#moveSuspendedLast(call.endpoints) });
   }
 
-  /** Delays each further connection during a stall, because the handshakes of every client with every node would keep the cluster overloaded afterwards. */
-  #getStartTime({ edges, servers }: Provider, endpoint: Endpoint, now: number): number {
+  #needsDial(endpoint: Endpoint): boolean {
     const health = this.#getHealth(endpoint);
-    const silent = [...edges, ...servers]
-      .map((node) => this.#getHealth(node))
-      .filter((other) => other.callCount > 0 && other.suspendedUntil > 0);
-    if (silent.length < MIN_STALLED_COUNT || health.callCount > 0 || health.isConnected(now)) return 0;
-    const delayMs = edges.length > 0 ? MAX_STALL_DELAY_MS : MIN_STALL_DELAY_MS * 2 ** (silent.length - MIN_STALLED_COUNT);
-    const startAt = Math.max(...silent.map(({ busySince }) => busySince)) + Math.min(delayMs, MAX_STALL_DELAY_MS);
-    return startAt > now ? startAt : 0;
+    return health.callCount === 0 && !health.isConnected(performance.now());
+  }
+
+  /** Returns `servers`, after one that is being called if the first needs a dial that the budget lacks. */
+  #admitFirstAttempt(servers: Endpoint[], hasEdges: boolean): Endpoint[] {
+    const [first, now] = [getElement(servers, 0), performance.now()];
+    const busy = servers.find((server) => this.#getHealth(server).callCount > 0);
+    if (!busy || !this.#needsDial(first)) return servers;
+    if (now < this.#budget.getDialTime(now, true)) return [...new Set([busy, ...servers])];
+    this.#budget.spend(this.#getHealth(first), hasEdges);
+    return servers;
   }
 
   #moveSuspendedLast(endpoints: Endpoint[]): Endpoint[] {
@@ -205,7 +223,7 @@ export class Nodes {
     return [...edges, ...this.orderEndpoints(servers)].sort((first, second) => getRank(first) - getRank(second));
   }
 
-  #runCall<T>(parent: Scope, call: NodeCall<T>): Promise<T[]> {
+  #runCall<T>(parent: Scope, call: NodeCall<T>, replicas?: ReplicaPlan): Promise<T[]> {
     const requestByteCount = call.request?.length ?? 0;
     const uploadMs = Math.max(requestByteCount - MAX_SMALL_TRANSFER_BYTES, 0) * UPLOAD_MS_PER_BYTE;
     const calledAt = performance.now();
@@ -219,7 +237,7 @@ export class Nodes {
       const startedAt = performance.now();
       const health = this.#getHealth(endpoint);
       const isConnected = health.isConnected(startedAt);
-      if (call.getStartTime && health.callCount++ === 0) health.busySince = startedAt;
+      if (replicas) health.callCount++;
       const recordProgress = (byteCount: number) => {
         onProgress(byteCount);
         // Hedged attempts share the client's link, so each may be too slow although the link is not.
@@ -234,9 +252,11 @@ export class Nodes {
         .catch((error: unknown) => {
           const status = getHttpStatus(error);
           if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
+          if (!scope.signal.aborted) replicas?.budget.recordOutcome(health, error);
           throw error;
         })
-        .finally(() => call.getStartTime && health.callCount--);
+        .finally(() => replicas && health.callCount--);
+      replicas?.budget.recordOutcome(health);
       if (requestByteCount + response.length <= MAX_SMALL_TRANSFER_BYTES && !call.holdMs) {
         const durationMs = performance.now() - startedAt;
         if (call.latency && isConnected) call.latency.addSample(durationMs);
@@ -283,13 +303,14 @@ export class Nodes {
         attempt: (endpoint, onProgress) => (requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt)(scope, endpoint, onProgress),
         getHealth: (endpoint) => this.#getHealth(endpoint),
         onSilence: suspend,
+        replicas,
       }).run(),
     );
   }
 
   #probeNode(parent: Scope, endpoint: Endpoint): Promise<boolean> {
     const timeoutMs = this.roundTrip.extendTimeout(PROBE_TIMEOUT_MS);
-    return isFulfilled(parent.run((scope) => this.callNode(scope, endpoint, "/v1/edges", new Uint8Array(32)), { timeoutMs }));
+    return isFulfilled(parent.run((scope) => this.callNode(scope, endpoint, "/v1/ping"), { timeoutMs }));
   }
 
   #isSuspended(endpoint: Endpoint): boolean {

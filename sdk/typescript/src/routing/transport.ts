@@ -9,6 +9,8 @@ export interface TransportRequest {
   pinnedKey: Hex | undefined;
   body: Uint8Array<ArrayBuffer>;
   signal: AbortSignal;
+  /** How long the caller will still wait, if that is known. A node drops the request after that. */
+  timeoutMs?: number | undefined;
 }
 
 /** The answer to a {@link TransportRequest}. Nothing in it is trusted. */
