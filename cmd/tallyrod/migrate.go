@@ -108,9 +108,9 @@ func explainMigrationError(err error, withoutAggregators bool) error {
 
 func printMigration(command *cobra.Command, successor *deployment.Deployment, keyFiles []deployment.KeyFile, summary *migration.Summary, isRegistered bool) error {
 	counts := summary.WriteCounts
-	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d unconfirmed and dropped, %d deleted for a missing value, %d deleted for a conflict. %s lists them.",
+	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d unconfirmed and dropped, %d deleted for a missing value, %d deleted for a conflict, %d forced deletions. %s lists them.",
 		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeDropped], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
-		filepath.Join(successor.Directory, migration.LaterWritesFileName))}
+		counts[migration.OutcomeForced], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
 	state := "registered"
 	if !isRegistered {
 		state = "prepared; run the command again without --prepare-only to register it"
