@@ -200,7 +200,7 @@ test("a returning page contacts only a server, whether it calls close or is hidd
     }
     return [...new Set(requests)].filter((route) => route !== "/v1/edges");
   }, genesisText);
-  assert.deepEqual(routes, ["/v1/log-status", "/v1/confirmed-read", "/v1/relay/attest keepalive", "/v1/relay/attest"]);
+  assert.deepEqual(routes, ["/v1/relay/status", "/v1/confirmed-read", "/v1/relay/attest keepalive", "/v1/relay/attest"]);
 });
 
 test(

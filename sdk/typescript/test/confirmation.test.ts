@@ -42,7 +42,7 @@ const genesis = lengthenEpochs(devnet.genesis);
 
 type Handlers = Record<string, (request: TransportRequest, forward: Forward) => Promise<Uint8Array>>;
 
-/** Opens a client on whose routes, named without "/v1/", `handlers` answer. */
+/** Opens a client on whose routes, named without "/v1/", `handlers` answer. With one for the validators' status, no node relays the real one. */
 async function openWithHandlers(context: TestContext, handlers: Handlers, options: Partial<ClientOptions> = {}) {
   const routes: string[] = [];
   const origins = new Set<string>();
@@ -50,6 +50,7 @@ async function openWithHandlers(context: TestContext, handlers: Handlers, option
     const [origin = "", route = ""] = request.url.split("/v1/");
     if (route !== "edges") routes.push(route);
     origins.add(origin);
+    if (route === "relay/status" && handlers["log-status"] && !handlers[route]) return failRequest();
     return handlers[route]?.(request, forward) ?? forward();
   });
   return { client: await openTestClient(context, devnet, { genesis, transport, ...options }), routes, origins };
@@ -101,22 +102,27 @@ test("a returning session is confirmed and covered through one server, with a ne
   assert.equal((await client.get("demo/key")).confirmed, true);
   assert.deepEqual(await store.listKeys("receipt/"), []);
   await client.close();
-  assert.deepEqual([...new Set(routes)], ["log-status", "confirmed-read", "relay/attest"]);
-  assert.ok(routes.filter((route) => route === "log-status").length <= genesis.validators.length, "more than one status check");
-  assert.ok([...origins].every((origin) => [...genesis.log.servers, ...genesis.validators].some(({ url }) => url === origin)));
+  assert.deepEqual([...new Set(routes)], ["relay/status", "confirmed-read", "relay/attest"]);
+  assert.equal(routes.filter((route) => route === "relay/status").length, 1);
+  assert.deepEqual(
+    [...origins].map((origin) => genesis.log.servers.some(({ url }) => url === origin)),
+    [true],
+  );
 });
 
 for (const [name, configurationSequence] of Object.entries({ "an invalid confirmation": 0, "an unknown configuration": 7 })) {
   test(`a response with ${name} goes to the aggregators while the validators are silent`, async (context) => {
     const statusSignals: AbortSignal[] = [];
     let wasStatusPending: boolean | undefined;
+    const stallStatus: Handlers[string] = (request) => (statusSignals.push(request.signal), waitForAbort(request));
     const { client } = await openWithHandlers(context, {
       "confirmed-read": async ({ url }, forward) =>
         concatBytes(
           await forward({ url: url.replace("confirmed-", "") }),
           encode(optional(Confirmation), { configurationSequence, cosignatures: [], hashes: [] }),
         ),
-      "log-status": (request) => (statusSignals.push(request.signal), waitForAbort(request)),
+      "relay/status": stallStatus,
+      "log-status": stallStatus,
       view: (_, forward) => ((wasStatusPending ??= statusSignals[0]?.aborted === false), forward()),
     });
     await client.get("demo/key", { signal: context.signal });
@@ -350,11 +356,20 @@ test("the provider relays a configuration only if it keeps a quorum of the aggre
   const replaceMembers = (replacedCount: number) =>
     group.map((member, index) => (index < replacedCount ? { ...member, publicKey: String(index).repeat(64) } : member));
   let handler = proveStatus({});
+  let areValidatorsUp = false;
+  const checkStatus = async () => {
+    restartNetwork();
+    areValidatorsUp = true;
+    await network.checkStatus();
+    areValidatorsUp = false;
+  };
   const openNetwork = () =>
     new Network(
       devnet.genesis,
       new Nodes(
-        interceptRequests(() => handler()),
+        interceptRequests(({ url }) =>
+          areValidatorsUp || !genesis.validators.some((node) => url.startsWith(node.url)) ? handler() : failRequest(),
+        ),
         {},
       ),
       new Scope(),
@@ -379,14 +394,16 @@ test("the provider relays a configuration only if it keeps a quorum of the aggre
   assert.equal(await isAdopted(replaceMembers(2)), false, "a second change before any status check");
   network = openNetwork();
   assert.equal(await isAdopted(group), true, "the same members");
-  await network.checkStatus();
+  await checkStatus();
   assert.equal(await isAdopted(replaceMembers(2)), false, "no quorum remains");
   assert.equal(await isAdopted(group.slice(1)), false, "a smaller group");
   assert.equal(await isAdopted(group), true, "the same members again");
   assert.equal(await isAdopted(replaceMembers(1)), true, "one new member");
   assert.equal(await isAdopted(replaceMembers(2)), false, "a second relayed change");
-  await network.checkStatus();
+  await checkStatus();
   assert.equal(await isAdopted(replaceMembers(3)), true, "after the validators have shown the second");
+  areValidatorsUp = true;
+  assert.equal(await isAdopted(group), true, "any change that a status check shows");
 });
 
 test("a confirmation that names an unknown configuration makes the client ask the provider first", async (context) => {
@@ -399,7 +416,7 @@ test("a confirmation that names an unknown configuration makes the client ask th
     );
   const handlers: Handlers = {};
   const { client, routes } = await openWithHandlers(context, handlers, { store });
-  await client.get("demo/key"); // The first call also asks the validators.
+  await client.get("demo/key"); // The first call also checks the status.
   [handlers["confirmed-read"], routes.length] = [nameNextConfiguration, 0];
   assert.equal((await client.get("demo/key")).confirmed, true);
   assert.deepEqual(routes.filter((route) => route === "log-status" || route === "view").slice(0, 2), ["log-status", "view"]);

@@ -12,12 +12,21 @@ import { type Genesis, getWitnessCount } from "../protocol/genesis.js";
 import { Log } from "../protocol/log.js";
 import type { Frontier } from "../protocol/merkle.js";
 import type { Progress } from "../protocol/record.js";
-import { compareStatuses, GenesisMismatchError, type LogStatus, LogStatusProof, verifyLogStatus } from "../protocol/status.js";
+import {
+  compareStatuses,
+  GenesisMismatchError,
+  type LogStatus,
+  LogStatusProof,
+  encodeStatusRequest,
+  StatusResponse,
+  verifyFreshStatus,
+  verifyLogStatus,
+} from "../protocol/status.js";
 import { MAX_EDGES, type NodeCall, type Nodes, type Provider } from "../routing/nodes.js";
+import { NOT_SIGNED, StatusChecker } from "./status-checker.js";
 
 /** Bounds one call to the validators. */
 const LEDGER_TIMEOUT_MS = 5000;
-const STATUS_TIMEOUT_MS = 2000;
 /** How long the provider has to relay a request before the client goes to the aggregators itself. */
 export const RELAY_TIMEOUT_MS = 1000;
 /** Allows 64 receipts on a slow uplink. */
@@ -26,9 +35,6 @@ const MIN_UPLOAD_BACKOFF_MS = 50;
 /** The contract keeps 4 logs with 4 configurations each. */
 const MAX_CONFIGURATIONS = 16;
 const REFRESH_INTERVAL_BLOCKS = 2;
-// A client in use repeats its status check after these fractions of an epoch, so that no call waits for it.
-const RENEWAL_FRACTION = 1 / 2;
-const FAILED_RENEWAL_FRACTION = 1 / 8;
 /** The provider's failures cause one status check in this fraction of an epoch. */
 const FAILURE_CHECK_FRACTION = 1 / 4;
 const NO_PROGRESS: Progress = {
@@ -91,9 +97,7 @@ export class Network {
   #unverifiedEpochs = 0;
   /** The latest configuration whose aggregators the validators have shown to this client. Those of a later one may come from the provider. */
   #checkedSequence = 0;
-  /** The time of the latest status check on the wall clock, which advances while a device sleeps. */
-  #statusCheckedAt = -Infinity;
-  #renewalFraction = 0;
+  readonly #statusChecker: StatusChecker;
   readonly #relayStatus: () => Promise<void>;
   /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
   readonly refreshState: () => Promise<FinalState>;
@@ -112,8 +116,21 @@ export class Network {
     this.log = new Log(genesis.log.descriptor);
     const lifetimeMs = REFRESH_INTERVAL_BLOCKS * genesis.ledger.blockIntervalMs;
     this.refreshState = shareCall(() => this.#fetchState(), lifetimeMs);
-    this.checkStatus = shareCall(() => this.#fetchStatus(), lifetimeMs);
-    this.checkStatusAfterFailure = shareCall(() => isFulfilled(this.checkStatus()), this.epochMs * FAILURE_CHECK_FRACTION);
+    this.#statusChecker = new StatusChecker({
+      scope,
+      epochMs: this.epochMs,
+      reuseMs: lifetimeMs,
+      extendTimeout: (timeoutMs) => nodes.roundTrip.extendTimeout(timeoutMs),
+      getProvider: () => nodes.getCurrentServer(this.provider),
+      listAggregators: () => {
+        const { group, quorum } = this.getCosigners();
+        return nodes.orderEndpoints(group).slice(0, group.length - quorum + 1);
+      },
+      queryRelay: (parent, relay, nonce) => this.#fetchFreshStatus(parent, relay, nonce),
+      queryValidators: (parent, timeoutMs) => this.#fetchStatusProofs(parent, timeoutMs),
+    });
+    this.checkStatus = () => this.#statusChecker.check(true);
+    this.checkStatusAfterFailure = shareCall(() => isFulfilled(this.#statusChecker.check(false)), this.epochMs * FAILURE_CHECK_FRACTION);
     this.#relayStatus = shareCall(() => this.#fetchRelayedStatus(), genesis.ledger.blockIntervalMs);
   }
 
@@ -194,31 +211,20 @@ export class Network {
 
   /** Starts the check that {@link waitForRecentStatus} would wait for, in parallel with the caller's request. */
   prefetchStatus(): void {
-    if (this.#statusAgeEpochs >= 1) runDetached(this.checkStatus());
+    this.#statusChecker.prefetch();
   }
 
-  /**
-   * Returns once the validators have been asked within the last epoch, which is shorter than a hand-over: replaced aggregators may all be faulty.
-   * A check that fails counts, because calls must go on through an outage of the ledger. The caller has just received a response, so it is not offline.
-   */
-  async waitForRecentStatus(scope: Scope): Promise<void> {
-    if (this.#statusAgeEpochs < this.#renewalFraction) return;
-    const renewal = this.checkStatus().catch(() => {
-      [this.#statusCheckedAt, this.#renewalFraction] = [Date.now(), FAILED_RENEWAL_FRACTION];
-    });
-    if (this.isStatusExpired) await scope.wait(renewal);
+  /** Returns once the status has been checked within the last epoch. The caller has just received a response. */
+  waitForRecentStatus(scope: Scope): Promise<void> {
+    return this.#statusChecker.waitUntilRecent(scope);
   }
 
   /** Whether {@link waitForRecentStatus} would wait. */
   get isStatusExpired(): boolean {
-    return this.#statusAgeEpochs >= 1;
+    return this.#statusChecker.isExpired;
   }
 
-  get #statusAgeEpochs(): number {
-    return Math.abs(Date.now() - this.#statusCheckedAt) / this.epochMs;
-  }
-
-  /** Asks the provider for the configuration with `sequence` if that is unknown. After a failure, the caller's next steps reach the validators. */
+  /** Asks the provider for the configuration with `sequence` if that is unknown. After a failure, the caller's next steps check the status. */
   async resolveConfiguration(scope: Scope, sequence: number): Promise<void> {
     if (sequence > this.configuration.sequence) await isFulfilled(scope.wait(this.#relayStatus()));
   }
@@ -346,9 +352,15 @@ export class Network {
     return responses;
   }
 
+  async #fetchFreshStatus(scope: Scope, relay: Endpoint, nonce: Hex): Promise<void> {
+    const { fresh } = decode(StatusResponse, await this.nodes.callNode(scope, relay, "/v1/relay/status", encodeStatusRequest(nonce)));
+    if (!fresh) throw NOT_SIGNED;
+    this.#adoptStatus(await verifyFreshStatus(this.genesis, nonce, fresh));
+    this.#markChecked([getElement(fresh.status.configurations, -1).sequence]);
+  }
+
   /** Adopts each proven status at once, but fails unless enough validators answer, because faulty ones could all show an old one. */
-  async #fetchStatus(): Promise<void> {
-    const startedAt = Date.now();
+  async #fetchStatusProofs(scope: Scope, timeoutMs: number): Promise<void> {
     let mismatch: Error | undefined;
     const parse = async (response: Uint8Array) => {
       try {
@@ -360,21 +372,20 @@ export class Network {
         throw error;
       }
     };
-    const sequences = await this.callValidators(
-      this.scope,
-      { route: "/v1/log-status", parse },
-      this.nodes.roundTrip.extendTimeout(STATUS_TIMEOUT_MS),
-    ).catch((error: unknown) => {
+    const sequences = await this.callValidators(scope, { route: "/v1/log-status", parse }, timeoutMs).catch((error: unknown) => {
       throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
     });
-    [this.#statusCheckedAt, this.#renewalFraction] = [startedAt, RENEWAL_FRACTION];
+    this.#markChecked(sequences);
+  }
+
+  #markChecked(sequences: number[]): void {
     this.#checkedLog = this.log.id;
     this.#checkedSequence = Math.max(this.#checkedSequence, ...sequences);
   }
 
   /**
    * The provider could hide a later status, so each group must keep 2f + 1 members that the validators or the genesis file have shown.
-   * A second change of members needs the validators, or a chain of relayed changes could replace them all.
+   * A second change of members needs a status check, or a chain of relayed changes could replace them all.
    */
   async #fetchRelayedStatus(): Promise<void> {
     const response = await this.callRelay(this.scope, "/v1/log-status", new Uint8Array(), RELAY_TIMEOUT_MS);
@@ -386,7 +397,11 @@ export class Network {
     );
     const { sequence } = this.configuration;
     const areMembersChecked = sequence === 0 || (this.isStatusChecked && this.#checkedSequence === sequence);
-    if (replacedCount === Infinity || (replacedCount > 0 && !areMembersChecked)) return;
+    if (replacedCount === Infinity || (replacedCount > 0 && !areMembersChecked)) {
+      if (getElement(status.configurations, -1).sequence <= sequence) return;
+      this.#statusChecker.discardResult(); // It is proven to be outdated.
+      return this.scope.run((scope) => scope.wait(this.checkStatus()), { timeoutMs: RELAY_TIMEOUT_MS });
+    }
     this.#adoptStatus(status);
     if (areMembersChecked && replacedCount === 0) this.#checkedSequence = this.configuration.sequence;
   }

@@ -1,9 +1,11 @@
 import { getElement } from "./check.js";
-import { bool, encode, hash, type Infer, list, refine, struct, uint, versioned } from "./codec.js";
+import type { Hex } from "./bytes.js";
+import { bool, encode, hash, type Infer, list, optional, refine, struct, uint, versioned } from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
 import { ValidatorSignature, verifyValidatorSignatures } from "./finality.js";
 import { type Genesis, getWitnessCount, MAX_VALIDATORS } from "./genesis.js";
-import { buildStatement } from "./hash.js";
+import { buildStatement, hashHex, Prefix } from "./hash.js";
+import { BatchPath, computeBatchRoot } from "./merkle.js";
 
 /** The final status of the directory's latest log. `configurations` has the one in force, then the scheduled ones. */
 export const LogStatus = versioned(
@@ -38,6 +40,31 @@ export async function verifyLogStatus(genesis: Genesis, { ledger, status, signat
     signatures,
     getWitnessCount(genesis),
   );
+  return status;
+}
+
+const StatusRequest = versioned(struct({ challenge: hash }));
+
+/** Proves that `status` was final on more than a third of the validators after the challenge at the start of `path` was chosen. */
+const FreshStatus = struct({ path: BatchPath, status: LogStatus, signatures: list(ValidatorSignature, MAX_VALIDATORS) });
+
+/** The response of `/v1/relay/status`. `fresh` is absent if too few validators signed one status for the relay in time. */
+export const StatusResponse = versioned(struct({ fresh: optional(FreshStatus) }));
+
+/** Returns the request of `/v1/relay/status` with a random `nonce`. */
+export function encodeStatusRequest(nonce: Hex): Uint8Array<ArrayBuffer> {
+  return encode(StatusRequest, { challenge: hashHex(Prefix.batchLeaf, nonce) });
+}
+
+/** Returns the status that the validators have signed for the request with `nonce`. */
+export async function verifyFreshStatus(
+  genesis: Genesis,
+  nonce: Hex,
+  { path, status, signatures }: Infer<typeof FreshStatus>,
+): Promise<LogStatus> {
+  const challengeRoot = computeBatchRoot(path, hashHex(Prefix.batchLeaf, nonce));
+  const statement = buildStatement("fresh-log-status", genesis.id, challengeRoot, encode(LogStatus, status));
+  await verifyValidatorSignatures(genesis, statement, signatures, getWitnessCount(genesis));
   return status;
 }
 
