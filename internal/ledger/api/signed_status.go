@@ -35,7 +35,7 @@ type StatusCollector struct {
 	signaturesByStatement map[string][]protocol.ValidatorSignature
 }
 
-// AddAnswer takes the only answer of the validator at index validator. It returns a
+// AddAnswer takes an answer of the validator at index validator. It returns a
 // result once more than a third of the validators have signed the same status, and nil before.
 func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*protocol.FreshStatus, error) {
 	statement := answer.Status.FreshStatement(c.LedgerID, c.Request.Challenge)
@@ -45,7 +45,11 @@ func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*proto
 	if c.signaturesByStatement == nil {
 		c.signaturesByStatement = map[string][]protocol.ValidatorSignature{}
 	}
-	signatures := append(c.signaturesByStatement[string(statement)], protocol.ValidatorSignature{Validator: uint64(validator), Signature: answer.Signature})
+	signatures := c.signaturesByStatement[string(statement)]
+	if slices.ContainsFunc(signatures, func(known protocol.ValidatorSignature) bool { return known.Validator == uint64(validator) }) {
+		return nil, nil
+	}
+	signatures = append(signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: answer.Signature})
 	c.signaturesByStatement[string(statement)] = signatures
 	if len(signatures) != c.Genesis.GetValidatorWitnessCount() {
 		return nil, nil

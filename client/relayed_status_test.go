@@ -1,0 +1,94 @@
+package client_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func (f *fixture) countAllCalls(nodes ...*mockNode) (callCount int) {
+	for _, route := range []string{protocol.RouteRelayStatus, protocol.RouteLogStatus, protocol.RouteAttest, protocol.RouteRelayAttest, protocol.RouteEpoch, protocol.RouteSubmit} {
+		callCount += f.countCalls(route, nodes...)
+	}
+	return callCount
+}
+
+func TestHealthySessionCallsOnlyItsServer(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.relays, f.relaysStatus = true, true })
+	options := client.Options{Store: client.NewMemoryStore(), Confirmation: client.ConfirmationRequire}
+	for range 2 { // A new client, and then a returning one.
+		f.restartProcess()
+		c := f.newClient(options)
+		expectEqual(t, "confirmed", f.get(c, "key").Confirmed, true)
+		expectError(t, c.Close(f.ctx), nil)
+	}
+	expectEqual(t, "status requests", f.countCalls(protocol.RouteRelayStatus, f.servers...), 2)
+	expectEqual(t, "attestations", f.countCalls(protocol.RouteRelayAttest, f.servers...), 2)
+	calledServers := slices.DeleteFunc(slices.Clone(f.servers), func(server *mockNode) bool { return f.countAllCalls(server)+f.countCalls(protocol.RouteConfirmedRead, server) == 0 })
+	expectEqual(t, "called servers", len(calledServers), 1)
+	expectEqual(t, "calls to aggregators and validators", f.countAllCalls(slices.Concat(f.aggregators, f.validators)...), 0)
+}
+
+// The aggregators refuse the view, so only the status shows the log's end.
+func TestProviderCannotHideTheEndOfItsLog(t *testing.T) {
+	for outcome, expected := range map[string]error{"convicted": client.ErrViolation, "retired": client.ErrRetired} {
+		for _, tactic := range []string{"withheld", "refused", "unsigned", "delayed", "replayed", "edited", "one signer"} {
+			t.Run(outcome+"/"+tactic, func(t *testing.T) {
+				f := newFixture(t)
+				f.change(func() { f.relays, f.relaysStatus = true, true })
+				options := client.Options{Store: client.NewMemoryStore(), ManualAttestation: true, Confirmation: client.ConfirmationBackground}
+				var earlier protocol.StatusResponse
+				f.intercept(editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) { f.change(func() { earlier = *response }) }), f.servers...)
+				c := f.newClient(options)
+				f.get(c, "key")
+				expectError(t, c.Close(f.ctx), nil)
+
+				f.change(func() {
+					f.state.Logs[0].Progress.Convicted, f.state.Logs[0].Retired = outcome == "convicted", outcome == "retired"
+				})
+				cheat := editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) {
+					switch tactic {
+					case "unsigned":
+						response.Fresh = nil
+					case "delayed":
+						time.Sleep(100 * time.Millisecond)
+					case "replayed":
+						f.change(func() { *response = earlier })
+					case "edited":
+						response.Fresh.Status.Convicted, response.Fresh.Status.Retired = false, false
+					case "one signer":
+						response.Fresh.Signatures = response.Fresh.Signatures[:1]
+					}
+				})
+				switch tactic {
+				case "withheld":
+					cheat = onRoute(protocol.RouteRelayStatus, stallCall)
+				case "refused":
+					cheat = onRoute(protocol.RouteRelayStatus, failWith(protocol.CodeUnavailable))
+				}
+				f.intercept(cheat, f.servers...)
+				f.restartProcess()
+				ctx, cancel := context.WithTimeout(f.ctx, 4*time.Second) // A call on a retired log waits for a successor.
+				defer cancel()
+				expectError(t, getError(f.newClient(options).Get(ctx, "key")), expected)
+				expectEqual(t, "calls to validators", f.countAllCalls(f.validators...), 0)
+			})
+		}
+	}
+}
+
+func TestValidatorsAreAskedOnlyAfterEnoughAggregatorsToIncludeAnHonestOne(t *testing.T) {
+	f := newFixture(t)
+	replayed := protocoltest.SignFreshStatus(f.genesis, f.getLogStatus(), protocol.NewStatusRequest(protocol.Hash{}))
+	f.change(func() { f.relaysStatus = true })
+	f.intercept(editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) { *response = *replayed }), slices.Concat(f.servers, f.aggregators)...)
+	expectEqual(t, "confirmed", f.get(f.newClient(client.Options{ManualAttestation: true}), "key").Confirmed, true)
+	expectEqual(t, "asked aggregators", f.countCalls(protocol.RouteRelayStatus, f.aggregators...), 2)
+	expectEqual(t, "enough validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) >= f.genesis.GetValidatorWitnessCount(), true)
+}

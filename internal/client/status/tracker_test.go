@@ -1,0 +1,178 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const epochDuration = 30 * time.Second
+
+var errRefused = errors.New("refused")
+
+type harness struct {
+	Tracker
+	t   *testing.T
+	now time.Time
+}
+
+func newHarness(t *testing.T) *harness {
+	h := &harness{t: t, now: time.Unix(1e9, 0)}
+	h.Config = Config{
+		Ledger: &protocol.LedgerParameters{BlockIntervalMillis: 500, EpochBlocks: 60}, GenerateHash: protocol.GenerateHash,
+		GetRoundTrip: func() time.Duration { return 0 }, GetMemberCount: func() int { return 2 },
+	}
+	return h
+}
+
+func (h *harness) advance(duration time.Duration) {
+	h.now = h.now.Add(duration)
+	h.Tick(h.now)
+}
+
+func (h *harness) expectRequest(source Source, member int) Request {
+	h.t.Helper()
+	requests := h.TakeEffects().Requests
+	if len(requests) != 1 || requests[0].Source != source || (source == SourceAggregator && requests[0].Member != member) {
+		h.t.Fatalf("the requests are %+v; expected one to source %d, member %d", requests, source, member)
+	}
+	return requests[0]
+}
+
+func (h *harness) expect(description string, holds bool) {
+	h.t.Helper()
+	if !holds {
+		h.t.Fatal("expected: " + description)
+	}
+}
+
+func (h *harness) expectNoRequest() {
+	h.t.Helper()
+	h.expect("no request", len(h.TakeEffects().Requests) == 0)
+}
+
+func TestPrefetchAsksOnlyTheProviderUntilACallWaits(t *testing.T) {
+	h := newHarness(t)
+	h.Prefetch(h.now)
+	first := h.expectRequest(SourceProvider, 0)
+	h.advance(3 * time.Second)
+	h.FinishRequest(h.now, first, errRefused)
+	h.expectNoRequest()
+
+	h.Prefetch(h.now)
+	second := h.expectRequest(SourceProvider, 0)
+	h.expect("a new nonce", second.Body != first.Body)
+	h.advance(time.Second)
+	h.expect("the call joins the prefetch", h.Renew(h.now) == second.Check)
+	h.advance(hedgeDelay - 1)
+	h.expectNoRequest()
+	h.advance(1)
+	h.expectRequest(SourceAggregator, 0)
+}
+
+func TestSilentSourcesAreHedgedInOrder(t *testing.T) {
+	h := newHarness(t)
+	h.GetRoundTrip = func() time.Duration { return time.Minute }
+	check := h.Start(h.now)
+	provider := h.expectRequest(SourceProvider, 0)
+	h.expect("a bounded timeout", provider.Timeout == maxRelayTimeout)
+	for member := range 2 {
+		h.advance(maxHedgeDelay)
+		h.expectRequest(SourceAggregator, member)
+	}
+	h.FinishRequest(h.now, provider, errRefused)
+	h.expectNoRequest() // The second aggregator still has time.
+	h.advance(maxHedgeDelay)
+	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), errRefused)
+	h.expect("the check waits for the aggregators", !check.IsFinished)
+}
+
+func TestDelayedStatusExpiresAnEpochAfterItsNonce(t *testing.T) {
+	h := newHarness(t)
+	start := h.now
+	h.Prefetch(start)
+	request := h.expectRequest(SourceProvider, 0)
+	h.advance(3 * time.Second)
+	h.FinishRequest(h.now, request, nil)
+	h.expect("validity for an epoch", !h.Validity.IsExpired(start.Add(epochDuration-1)) && h.Validity.IsExpired(start.Add(epochDuration)))
+	h.expect("no reuse of the delayed result", h.Start(h.now) != request.Check)
+}
+
+func TestRenewalMakesNoCallWait(t *testing.T) {
+	h := newHarness(t)
+	h.Renew(h.now)
+	h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), nil)
+	h.advance(epochDuration/2 - 1)
+	h.Renew(h.now)
+	h.expectNoRequest()
+	h.advance(1)
+	h.expect("no wait", h.Renew(h.now) == nil)
+	h.expectRequest(SourceProvider, 0)
+	h.expect("expiry after the clock is set back", h.Validity.IsExpired(h.now.Add(-2*epochDuration)))
+}
+
+func TestLedgerOutageCostsOneAggregatorRequestPerEpoch(t *testing.T) {
+	h := newHarness(t)
+	for round := range 2 * failedRenewalDivisor {
+		h.Renew(h.now)
+		h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), ErrNotSigned)
+		if round%failedRenewalDivisor == 0 {
+			h.FinishRequest(h.now, h.expectRequest(SourceAggregator, 0), ErrNotSigned)
+		}
+		h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), errRefused)
+		h.expect("the failed check counts", !h.Validity.IsExpired(h.now))
+		h.advance(epochDuration / failedRenewalDivisor)
+	}
+}
+
+func TestFailedCheckOfAnOfflineClientDoesNotCount(t *testing.T) {
+	h := newHarness(t)
+	check := h.Start(h.now)
+	for !check.IsFinished {
+		request := h.TakeEffects().Requests[0]
+		h.FinishRequest(h.now, request, fmt.Errorf("source %d: %w", request.Source, errRefused))
+	}
+	h.expect("the validators' error", check.Err.Error() == fmt.Sprintf("source %d: refused", SourceValidators))
+	h.expect("no validity", h.Validity.IsExpired(h.now))
+}
+
+func TestFailuresCauseFewChecks(t *testing.T) {
+	h, checkCount := newHarness(t), 0
+	for range 2 * epochDuration / time.Second {
+		h.StartAfterFailure(h.now)
+		for _, request := range h.TakeEffects().Requests {
+			h.FinishRequest(h.now, request, nil)
+			checkCount++
+		}
+		h.advance(time.Second)
+	}
+	h.expect(fmt.Sprint("9 checks, not ", checkCount), checkCount == 9)
+}
+
+func TestResponseServesOnlyItsRequestAndStatus(t *testing.T) {
+	genesis := protocoltest.NewGenesis(1)
+	request := Request{Body: protocol.NewStatusRequest(protocol.Hash{1})}
+	convicted := protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}, Convicted: true}
+	for name, change := range map[string]func(*protocol.StatusResponse){
+		"": func(*protocol.StatusResponse) {},
+		"replayed": func(r *protocol.StatusResponse) {
+			*r = *protocoltest.SignFreshStatus(genesis, convicted, protocol.NewStatusRequest(protocol.Hash{2}))
+		},
+		"signatures of a status proof": func(r *protocol.StatusResponse) { r.Fresh.Signatures = protocoltest.ProveLogStatus(genesis, convicted).Signatures },
+		"hidden conviction":            func(r *protocol.StatusResponse) { r.Fresh.Status.Convicted = false },
+		"too few signers":              func(r *protocol.StatusResponse) { r.Fresh.Signatures = r.Fresh.Signatures[1:] },
+		"repeated signer":              func(r *protocol.StatusResponse) { r.Fresh.Signatures[1] = r.Fresh.Signatures[0] },
+		"another path":                 func(r *protocol.StatusResponse) { r.Fresh.Path.Siblings = []protocol.Hash{{}} },
+		"absent":                       func(r *protocol.StatusResponse) { r.Fresh = nil },
+	} {
+		response := protocoltest.SignFreshStatus(genesis, convicted, request.Body)
+		change(response)
+		if _, err := request.VerifyResponse(genesis, genesis.ID(), response, nil); (err == nil) != (name == "") {
+			t.Errorf("response %q: the error is %v", name, err)
+		}
+	}
+}

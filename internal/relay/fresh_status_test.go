@@ -1,0 +1,123 @@
+package relay
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const faultOldStatus fault = "old status"
+
+func serveRoutes(t *testing.T, register func(*inbound.Server)) *transport.Client {
+	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
+	testutil.RequireNoError(t, err)
+	register(server)
+	testutil.RunInBackground(t.Context(), t, server.Serve)
+	client, err := transport.NewClient(server.Endpoint(), transport.ClientOptions{Stream: true})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(client.Close)
+	return client
+}
+
+// startStatusRelays returns an edge before a server. The first faultyCount validators have injected.
+func startStatusRelays(t *testing.T, genesis *protocol.Genesis, injected fault, faultyCount int, signatureCount *atomic.Int64) *testRelay {
+	validators := map[protocol.Endpoint]*transport.Client{}
+	for index, endpoint := range genesis.Validators {
+		ownFault, answer := fault(""), api.SignedStatus{Status: protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}}
+		if index < faultyCount {
+			ownFault = injected
+		}
+		answer.Status.Convicted = ownFault != faultOldStatus
+		validators[endpoint] = serveRoutes(t, func(server *inbound.Server) {
+			handleWithFault(server, api.RouteSignStatus, ownFault, func(request *protocol.StatusRequest) (wire.Message, []*protocol.Signature) {
+				signatureCount.Add(1)
+				signed := answer
+				signed.Signature = protocoltest.NewKey(fmt.Sprint("validator", index)).Sign(signed.Status.FreshStatement(genesis.ID(), request.Challenge))
+				return &signed, []*protocol.Signature{&signed.Signature}
+			})
+		})
+	}
+	startNode := func(options Options) *transport.Client {
+		options.Genesis, options.Configuration = genesis, &genesis.Log
+		return serveRoutes(t, func(server *inbound.Server) { testutil.RunInBackground(t.Context(), t, New(server, options).Run) })
+	}
+	server := startNode(Options{Dial: func(endpoint protocol.Endpoint) (*transport.Client, error) { return validators[endpoint], nil }})
+	return &testRelay{T: t, client: startNode(Options{QueryServer: func(ctx context.Context, route string, request, response wire.Message) error {
+		return transport.CallWire(ctx, server, route, request, response)
+	}})}
+}
+
+func TestEdgeRelaysTheStatusDespiteFaultyValidators(t *testing.T) {
+	const clientCount = 200
+	for _, injected := range []fault{"none", faultRefusing, faultSilent, faultInvalidSignature, faultOldStatus} {
+		t.Run(string(injected), func(t *testing.T) {
+			genesis, signatureCount := protocoltest.NewGenesis(1), new(atomic.Int64)
+			edge, cache := startStatusRelays(t, genesis, injected, genesis.GetValidatorWitnessCount()-1, signatureCount), protocol.NewSignatureCache(1<<10)
+			var clients sync.WaitGroup
+			for range clientCount {
+				clients.Go(func() {
+					request, response := protocol.NewStatusRequest(protocol.GenerateHash()), new(protocol.StatusResponse)
+					if err := edge.call(protocol.RouteRelayStatus, &request, response); err != nil || response.Fresh == nil {
+						t.Errorf("the response has no status; the error is %v", err)
+					} else if err := response.Fresh.Verify(genesis, genesis.ID(), request, cache); err != nil || !response.Fresh.Status.Convicted {
+						t.Errorf("the status is %+v, with error %v; expected a conviction", response.Fresh.Status, err)
+					}
+				})
+			}
+			if clients.Wait(); signatureCount.Load() >= int64(clientCount*genesis.GetValidatorWitnessCount()) {
+				t.Errorf("the validators made %d signatures for %d clients; expected batches", signatureCount.Load(), clientCount)
+			}
+		})
+	}
+}
+
+func TestRelayReportsThatTheValidatorsDoNotSign(t *testing.T) {
+	for _, injected := range []fault{faultRefusing, faultSilent} {
+		genesis := protocoltest.NewGenesis(1)
+		edge := startStatusRelays(t, genesis, injected, len(genesis.Validators)-genesis.GetValidatorWitnessCount()+1, new(atomic.Int64))
+		var response protocol.StatusResponse
+		if err := edge.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), &response); err != nil || response.Fresh != nil {
+			t.Errorf("%s validators: the response is %+v, with error %v; expected no status and no error", injected, response, err)
+		}
+		if err := edge.call(protocol.RouteRelayStatus, new(protocol.Hash), &response); !protocol.HasCode(err, protocol.CodeInvalid) {
+			t.Errorf("a request of version 0 has the error %v; expected code %d", err, protocol.CodeInvalid)
+		}
+	}
+}
+
+func TestPathsOfAnEdgeAndAServerAreJoined(t *testing.T) {
+	genesis := protocoltest.NewGenesis(1)
+	edge := &testRelay{T: t, client: serveRoutes(t, func(server *inbound.Server) {
+		queryServer := func(_ context.Context, _ string, request, response wire.Message) error {
+			tree := protocol.NewBatchTree([]protocol.Hash{{1}, request.(*protocol.StatusRequest).Challenge, {2}})
+			signed := protocoltest.SignFreshStatus(genesis, protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}, protocol.StatusRequest{Challenge: tree.Root()})
+			tree.ExtendPath(&signed.Fresh.Path, 1)
+			return wire.Decode(wire.Encode(signed), response)
+		}
+		testutil.RunInBackground(t.Context(), t, New(server, Options{Genesis: genesis, Configuration: &genesis.Log, QueryServer: queryServer}).Run)
+	})}
+	var clients sync.WaitGroup
+	for range 20 {
+		clients.Go(func() {
+			request, response := protocol.NewStatusRequest(protocol.GenerateHash()), new(protocol.StatusResponse)
+			err := edge.call(protocol.RouteRelayStatus, &request, response)
+			if err == nil {
+				err = response.Fresh.Verify(genesis, genesis.ID(), request, nil)
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	clients.Wait()
+}
