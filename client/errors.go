@@ -41,9 +41,20 @@ var (
 	// ErrDeletionPending reports that the aggregators refuse a read, because they hold a deletion of its key, or a revocation
 	// of its publisher, that the provider has not applied. It wraps ErrUnavailable.
 	ErrDeletionPending = fmt.Errorf("%w: a deletion of the key, or the revocation of its publisher, is pending", ErrUnavailable)
+	// ErrDeletionForced reports a deletion that the provider has not confirmed, but that 2f+1 aggregators hold. It cannot be
+	// canceled. After 5 s they confirm nothing until the provider applies it. It wraps ErrUnknownOutcome.
+	ErrDeletionForced error = deletionForcedError{}
 	// ErrNotCovered matches every [*NotCoveredError].
 	ErrNotCovered = errors.New("attestation is not covered")
 )
+
+type deletionForcedError struct{}
+
+func (deletionForcedError) Error() string {
+	return "the provider has not confirmed the deletion, so the aggregators enforce it: they confirm no read or write until it applies"
+}
+
+func (deletionForcedError) Unwrap() error { return ErrUnknownOutcome }
 
 // NotCoveredError reports that neither 2f+1 aggregators nor a final block hold an attestation, so the audit may miss its operations.
 type NotCoveredError struct {

@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: An epoch was unverified in the last 5 minutes., runbook: Unverified}
 
+      # Two aggregators, so that one that has restarted or fallen behind does not raise the alert.
+      - alert: TallyrodDeletionWithheld
+        expr: count by (key) (tallyrod_withheld_deletion == 1) > 1
+        labels: {severity: critical}
+        annotations: {summary: "The provider has not applied the deletion of key {{ $labels.key }}.", runbook: Withheld deletion}
+
       # The median, so that one aggregator that has restarted or fallen behind neither raises nor hides the alert.
       - alert: TallyrodVerdictOverdue
         expr: quantile(0.5, tallyrod_last_verdict_age_seconds) > 90 or absent(tallyrod_last_verdict_age_seconds)

@@ -9,6 +9,8 @@ tests:
       - {series: 'up{job="tallyrod-dashboard", instance="dashboard-1"}', values: 1x40 0x40}
       - {series: 'tallyrod_convictions{job="tallyrod-aggregator", instance="aggregator-0"}', values: 0x40 1x40}
       - {series: 'tallyrod_verdicts_total{job="tallyrod-aggregator", instance="aggregator-0", outcome="unverified"}', values: 0x70 1x10}
+      - {series: 'tallyrod_withheld_deletion{job="tallyrod-aggregator", instance="aggregator-0", key="alice/phone"}', values: _x40 1x40}
+      - {series: 'tallyrod_withheld_deletion{job="tallyrod-aggregator", instance="aggregator-1", key="alice/phone"}', values: _x40 1x40}
       - {series: 'tallyrod_last_verdict_age_seconds{job="tallyrod-aggregator", instance="aggregator-0"}', values: 20x40 20+15x40}
       - {series: 'tallyrod_replay_lag_entries{job="tallyrod-aggregator", instance="aggregator-0"}', values: 500x80}
       - {series: 'tallyrod_replayed_entries{job="tallyrod-aggregator", instance="aggregator-0"}', values: 0+60000x40 2400000x40}
@@ -31,6 +33,7 @@ tests:
           - {labels: '{alertname="TallyrodDiagnosisMissing"}', value: 1}
           - {labels: '{alertname="TallyrodConvicted"}', value: 1}
           - {labels: '{alertname="TallyrodEpochUnverified"}', value: 1}
+          - {labels: '{alertname="TallyrodDeletionWithheld"}', value: 1}
           - {labels: '{alertname="TallyrodVerdictOverdue"}', value: 1}
           - {labels: '{alertname="TallyrodAggregatorMissing"}', value: 1}
           - {labels: '{alertname="TallyrodReplayLagging"}', value: 1}

@@ -46,6 +46,7 @@ func newFaultCommand() *cobra.Command {
 		newSubcommand("partition", devnet.FaultPartition, "Cut nodes off from the others", addDurationFlag, addTargetFlags, addPartitionFlags),
 		newSubcommand("block-routes", devnet.FaultBlockRoutes, "Block routes on all servers", addDurationFlag, addRouteFlags),
 		newSubcommand("withhold-confirmations", devnet.FaultWithholdConfirmations, "Send every client to the aggregators", addDurationFlag),
+		newSubcommand("censor-write", devnet.FaultCensorWrite, "Make the servers refuse every deletion of one key", addDurationFlag, addCensoredKeyFlag),
 		newSubcommand("pause", devnet.FaultPause, "Stop nodes with SIGSTOP, then continue them", addDurationFlag, addTargetFlags),
 		newSubcommand("kill", devnet.FaultKill, "Kill nodes with SIGKILL, then restart them", addDurationFlag, addTargetFlags),
 		newSubcommand("wipe-disk", devnet.FaultWipeDisk, "Kill nodes and restart them with empty disks", addDowntimeFlag, addTargetFlags),
@@ -60,8 +61,8 @@ that did not take effect is an error.
 
 --directory is that of a running 'tallyrod devnet', or the output of 'tallyrod
 init --devnet' for a cluster on other machines, where only fork, outage, flood,
-clock-step, partition, block-routes and withhold-confirmations work. Production
-nodes accept no fault.`
+clock-step, partition, block-routes, withhold-confirmations and censor-write
+work. Production nodes accept no fault.`
 	command.Example = "  tallyrod fault fork --depth 6\n  tallyrod fault kill --role server --duration 5s\n  tallyrod fault partition --role validator --count 3"
 	command.PersistentFlags().StringVar(&directory, "directory", defaultDevnetDirectory, "`directory` of the devnet")
 	return command
@@ -105,6 +106,10 @@ func addPartitionFlags(set *pflag.FlagSet, fault *devnet.Fault) {
 func addRouteFlags(set *pflag.FlagSet, fault *devnet.Fault) {
 	set.StringSliceVar(&fault.InboundRoutes, "inbound", nil, "`routes` that the servers refuse, such as "+protocol.RouteEntries)
 	set.StringSliceVar(&fault.OutboundRoutes, "outbound", nil, "`routes` that the servers do not call, such as "+protocol.RouteSubmit)
+}
+
+func addCensoredKeyFlag(set *pflag.FlagSet, fault *devnet.Fault) {
+	set.StringVar(&fault.Key, "key", "", "`key` whose deletion is refused; "+protocol.RegistrationPrefix+"NAME for a publisher's revocation")
 }
 
 func addDiskAgeFlag(set *pflag.FlagSet, fault *devnet.Fault) {

@@ -41,11 +41,11 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 	return response, err
 }
 
-// withheldDeletionCollector has one series while a forced deletion is due, whose label lets an alert name the key.
+// withheldDeletionCollector has one series, whose label lets an alert name the key.
 type withheldDeletionCollector struct{ *aggregator }
 
 var withheldDeletionDescription = prometheus.NewDesc(
-	"tallyrod_withheld_deletion", "1 for the key of the oldest forced deletion that the log has lacked for 5 s.", []string{"key"}, nil)
+	"tallyrod_withheld_deletion", "1 for the key of the oldest forced deletion that the log has lacked for 5 s, or 0 for an empty key.", []string{"key"}, nil)
 
 // Describe implements prometheus.Collector.
 func (withheldDeletionCollector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -54,7 +54,6 @@ func (withheldDeletionCollector) Describe(descriptions chan<- *prometheus.Desc) 
 
 // Collect implements prometheus.Collector.
 func (c withheldDeletionCollector) Collect(metrics chan<- prometheus.Metric) {
-	if key := c.status.Load().WithheldKey; key != "" {
-		metrics <- prometheus.MustNewConstMetric(withheldDeletionDescription, prometheus.GaugeValue, 1, key)
-	}
+	key := c.status.Load().WithheldKey
+	metrics <- prometheus.MustNewConstMetric(withheldDeletionDescription, prometheus.GaugeValue, float64(min(1, len(key))), key)
 }

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -25,6 +26,7 @@ func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []proto
 	f.forcer.mutex.Lock()
 	selected := f.forcer.core.SelectDeletions(time.Since(f.startTime), member, memberCount, deletions)
 	f.forcer.mutex.Unlock()
+	selected = slices.DeleteFunc(selected, func(deletion protocol.Write) bool { return r.node.FilterWrite(&deletion) != nil })
 	if writes := forcing.ListSignedWrites(r.log, selected); len(writes) > 0 {
 		r.submit(requestGroup{}, &sequencing.Submission{Writes: writes})
 		r.node.FlushPeers()

@@ -196,7 +196,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "a forced deletion of key %q must go to the aggregators", next.Write.Key)
 			continue
 		}
-		if call.results[index].Refusal = cmp.Or(r.checkActivation(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
+		if call.results[index].Refusal = cmp.Or(r.node.FilterWrite(&next.Write), r.checkActivation(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
 			continue
 		}
 		if isLargeValue(next) {
@@ -317,7 +317,7 @@ func (r *replica) findHolders(call *writeCall, size uint64) {
 
 // addLatestEntry gives the write at index the last entry of its key below size, unless an earlier write of call has that.
 func (r *replica) addLatestEntry(call *writeCall, index int, size uint64) {
-	write := &call.request.Writes[index].Write
+	write := call.results[index].Entry.Write // A forced deletion may hold a version below its own.
 	for _, latest := range call.latestEntries {
 		if latest.Entry.Write.Key == write.Key {
 			return

@@ -45,6 +45,9 @@ func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue
 }
 
 func (l *memoryLog) ReadRecord(key string) (record *protocol.Write, log *protocol.Log, err error) {
+	if l.status.Size == 0 {
+		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "the log is empty")
+	}
 	for index := range l.status.Size {
 		var entry protocol.Entry
 		if err = wire.Decode(l.entries.Entries[index], &entry); entry.Write != nil && entry.Write.Key == key {

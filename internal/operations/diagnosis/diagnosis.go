@@ -36,6 +36,7 @@ var (
 	ledgerStalled       = Kind{"ledger_stalled", Critical, "The ledger has stalled", "Stalled finality"}
 	noServer            = Kind{"no_server", Critical, "No server serves requests", "Server not serving"}
 	noAggregatorQuorum  = Kind{"no_aggregator_quorum", Critical, "Too few aggregators run", "Missing aggregators"}
+	writeWithheld       = Kind{"write_withheld", Critical, "The provider has not applied a deletion", "Withheld deletion"}
 	unverified          = Kind{"unverified", Critical, "The latest epoch is unverified", "Unverified"}
 	verdictLate         = Kind{"verdict_late", Critical, "A verdict is late", "No verdict"}
 	retired             = Kind{"retired", Critical, "The log is retired and has no successor", "Retired"}
@@ -52,7 +53,7 @@ var (
 
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
-	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, unverified, verdictLate, retired,
+	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, writeWithheld, unverified, verdictLate, retired,
 	noConfirmation, valuesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
 }
 

@@ -84,6 +84,14 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 		}
 	}
 	group := o.AggregatorGroups[0]
+	if withheld, _ := splitReports(group, func(status *aggregator.Status) bool { return status.WithheldKey != "" }); len(withheld) > len(group)-getQuorum(group) {
+		var keys []string
+		for _, status := range withheld {
+			keys = append(keys, status.WithheldKey)
+		}
+		slices.Sort(keys)
+		d.addProblemf(writeWithheld, "%d of %d aggregators cosign nothing until it deletes key %.1024q", len(withheld), len(group), slices.Compact(keys))
+	}
 	cosigning, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension == "" })
 	if suspended, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension != "" }); len(cosigning) < getQuorum(group) && len(suspended) > 0 {
 		d.addProblemf(noConfirmation, "%d of %d aggregators cosign; one gives the reason %.200q", len(cosigning), len(group), suspended[0].Suspension)

@@ -16,6 +16,17 @@ type TrafficFilter interface {
 // SetTrafficFilter gives a node with a control key the filter that newFilter returns. Any other node ignores it.
 func (c *Config) SetTrafficFilter(newFilter func(*Node) TrafficFilter) { c.newFilter = newFilter }
 
+// FormatDeletionRoute returns the route under which a TrafficFilter sees each deletion of key, however it arrives.
+func FormatDeletionRoute(key string) string { return "deletion of " + key }
+
+// FilterWrite returns the refusal of write by the TrafficFilter, or nil.
+func (n *Node) FilterWrite(write *protocol.Write) error {
+	if n.filter == nil || !write.Tombstone {
+		return nil
+	}
+	return n.filter.FilterInbound(protocol.PublicKey{}, FormatDeletionRoute(write.Key))
+}
+
 func (n *Node) filterPublicCall(key protocol.PublicKey, route string) error {
 	if n.filter == nil || route == HealthPath || route == ReadinessPath {
 		return nil

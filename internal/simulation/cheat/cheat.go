@@ -53,6 +53,7 @@ var kinds = map[scenario.CheatKind]kind{
 	scenario.CheatWithholdLog:            {prepareWithholding, protocol.Unverified},
 	scenario.CheatWithholdCommitment:     {prepareWithholding, protocol.Unverified},
 	scenario.CheatOldCommitment:          {prepareOldCommitment, protocol.Unverified},
+	scenario.CheatCensorWrite:            {prepareCensorWrite, protocol.Unverified},
 	scenario.CheatFalseEvidence:          {prepareFalseEvidence, protocol.Consistent},
 	scenario.CheatReplayAttestation:      {prepareReplayAttestation, protocol.Consistent},
 	scenario.CheatDropAttestation:        {prepareLyingAggregator, protocol.Consistent},

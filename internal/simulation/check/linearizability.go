@@ -1,11 +1,13 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 type row = history.OperationRow
@@ -79,21 +81,47 @@ func (l *linearizer) rankRow(operation *row) rankedRow {
 // checkKey reports the violations among operations, which are in ascending order of version.
 func (l *linearizer) checkKey(operations []row) {
 	l.witnesses = l.witnesses[:0]
-	initialVersion := findInitialVersion(operations)
+	initialVersion, forceable := findInitialVersion(operations), listForceableDeletions(operations)
 	for end := len(operations); end > 0; {
 		version, start := operations[end-1].Version, end-1
 		for start > 0 && operations[start-1].Version == version {
 			start--
 		}
-		l.checkVersion(operations[start:end], version <= initialVersion)
-		lowerVersion := initialVersion
+		group, lowerVersion := operations[start:end], initialVersion
 		if end = start; end > 0 {
 			lowerVersion = max(lowerVersion, operations[end-1].Version)
 		}
-		if version > 0 && version-1 > lowerVersion {
+		isSkipped := version > lowerVersion+minForcedSkip && len(forceable) > 0
+		isForced := isSkipped && !slices.ContainsFunc(group, func(operation row) bool {
+			return operation.IsOK() && (operation.IsWrite || operation.ValueDigest != 0)
+		})
+		l.checkVersion(group, version <= initialVersion || isForced)
+		if isSkipped {
+			// The earliest deletions remain for the lower versions.
+			index := len(forceable) - 1
+			for index > 0 && l.findWitness(forceable[index].Invoked, forceable[index].Clock) != nil {
+				index--
+			}
+			l.checkOrder(&forceable[index])
+			forceable = slices.Delete(forceable, index, index+1)
+		} else if version > 0 && version-1 > lowerVersion {
 			l.reportUnwritten(version - 1)
 		}
 	}
+}
+
+// minForcedSkip is less than any client's forced deletion skips.
+const minForcedSkip = protocol.MaxForcedSkip / 8
+
+// listForceableDeletions returns those that failed or took over a second, in order of invocation. Each may have skipped versions once.
+func listForceableDeletions(operations []row) (deletions []row) {
+	for _, operation := range operations {
+		if operation.IsWrite && operation.ValueDigest == 0 && (!operation.IsOK() || operation.Returned-operation.Invoked >= time.Second) {
+			deletions = append(deletions, operation)
+		}
+	}
+	slices.SortFunc(deletions, func(left, right row) int { return cmp.Compare(left.Invoked, right.Invoked) })
+	return deletions
 }
 
 // findInitialVersion returns the version that a key had before the run. It is

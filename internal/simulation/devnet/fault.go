@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // FaultKind names a fault, as in a scenario file.
@@ -30,6 +31,8 @@ const (
 	FaultBlockRoutes FaultKind = "block_routes"
 	// FaultWithholdConfirmations makes all servers and edges give clients no confirmation and relay nothing. The aggregators fetch the log.
 	FaultWithholdConfirmations FaultKind = "withhold_confirmations"
+	// FaultCensorWrite makes all servers refuse every deletion of Key, also a forced one.
+	FaultCensorWrite FaultKind = "censor_write"
 )
 
 // Faults that need the processes, and so a Cluster. Each ends when its targets are ready again.
@@ -96,6 +99,7 @@ type Fault struct {
 	DiskAge        time.Duration `json:"disk_age_ns,omitempty"`
 	InboundRoutes  []string      `json:"inbound_routes,omitempty"`
 	OutboundRoutes []string      `json:"outbound_routes,omitempty"`
+	Key            string        `json:"key,omitempty"`
 
 	// OnStart, if set, is called once the fault is in effect; for a fork, as
 	// ledgerfault.ForkOptions.OnStart. It must not block.
@@ -123,7 +127,7 @@ func (f *Fault) Validate() error {
 	hasTargets := f.Kind.isDegradation() ||
 		slices.Contains([]FaultKind{FaultPartition, FaultPlannedRestart, FaultPause, FaultKill, FaultWipeDisk, FaultRestoreOldDisk, FaultFullDisk, FaultClockStep}, f.Kind)
 	needsDuration := f.Kind.isDegradation() ||
-		slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultWithholdConfirmations, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
+		slices.Contains([]FaultKind{FaultLedgerOutage, FaultLedgerFlood, FaultPartition, FaultBlockRoutes, FaultWithholdConfirmations, FaultCensorWrite, FaultPause, FaultFullDisk, FaultClockStep}, f.Kind)
 	roles := []deployment.Role{deployment.RoleValidator, deployment.RoleServer, deployment.RoleAggregator, deployment.RoleEdge}
 	switch {
 	case !hasTargets && !needsDuration && f.Kind != FaultFork && f.Kind != FaultRestart:
@@ -140,6 +144,8 @@ func (f *Fault) Validate() error {
 		return errors.New("depth is 0; expected at least 1")
 	case f.Kind == FaultBlockRoutes && len(f.InboundRoutes)+len(f.OutboundRoutes) == 0:
 		return errors.New("no inbound or outbound route to block")
+	case f.Kind == FaultCensorWrite && protocol.ValidateKey(f.Key) != nil:
+		return protocol.ValidateKey(f.Key)
 	case !slices.Contains([]Scope{"", ScopeNodes, ScopeRole, ScopeAll}, f.Scope):
 		return fmt.Errorf("scope is %q; expected %q, %q or %q", f.Scope, ScopeNodes, ScopeRole, ScopeAll)
 	}
@@ -159,7 +165,7 @@ func (c *Controller) Inject(ctx context.Context, fault Fault) (Observation, erro
 	return runFault(ctx, fault, map[FaultKind]injector{
 		FaultFork: c.injectFork, FaultLedgerOutage: c.injectOutage, FaultLedgerFlood: c.injectFlood,
 		FaultPartition: c.injectPartition, FaultBlockRoutes: c.injectBlockRoutes, FaultClockStep: c.injectClockStep,
-		FaultWithholdConfirmations: c.injectWithholding,
+		FaultWithholdConfirmations: c.injectWithholding, FaultCensorWrite: c.injectCensorship,
 	}[fault.Kind])
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -158,6 +159,11 @@ func (c *Controller) injectBlockRoutes(ctx context.Context, fault *Fault, observ
 		observation.Targets = append(observation.Targets, n.Name)
 	}
 	return c.runNetworkFault(ctx, fault, observation, byNode)
+}
+
+func (c *Controller) injectCensorship(ctx context.Context, fault *Fault, observation *Observation) error {
+	fault.InboundRoutes = []string{node.FormatDeletionRoute(fault.Key)}
+	return c.injectBlockRoutes(ctx, fault, observation)
 }
 
 func (c *Controller) injectWithholding(ctx context.Context, fault *Fault, observation *Observation) error {

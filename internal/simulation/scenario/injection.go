@@ -132,6 +132,7 @@ const (
 	CheatLosingBranchCommitment CheatKind = "losing_branch_commitment"
 	CheatOldCommitment          CheatKind = "old_commitment"
 	CheatStallVictim            CheatKind = "stall_victim"
+	CheatCensorWrite            CheatKind = "censor_write"
 )
 
 // Cheats by other parties, which must change no verdict.
@@ -146,7 +147,7 @@ var (
 	serverCheatKinds = []CheatKind{
 		CheatStaleRead, CheatRollback, CheatSplitView, CheatReorderWrites, CheatDropWrite, CheatFalseNotFound,
 		CheatForgeValue, CheatEquivocateCommitment, CheatWithholdLog, CheatWithholdCommitment, CheatPaddedBranch,
-		CheatInvalidStateRoot, CheatHiddenRollback, CheatLosingBranchCommitment, CheatOldCommitment, CheatStallVictim,
+		CheatInvalidStateRoot, CheatHiddenRollback, CheatLosingBranchCommitment, CheatOldCommitment, CheatStallVictim, CheatCensorWrite,
 	}
 	cheatKinds = slices.Concat(serverCheatKinds,
 		[]CheatKind{CheatFalseEvidence, CheatReplayAttestation, CheatDropAttestation, CheatLyingAggregator})

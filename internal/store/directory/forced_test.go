@@ -27,6 +27,7 @@ func TestForcedDeletionSkipsVersionsOnce(t *testing.T) {
 	}
 	addWrites(1, 70)
 	addWrites(forcedVersion, forcedVersion+70)
+	batch = append(batch, protocol.WriteWithValue{Write: sign("current", 1, false)}, protocol.WriteWithValue{Write: sign("current", 9, true)})
 	validCount, last := len(batch), uint64(forcedVersion+70)
 	wrongHistory := sign(key, last+10, true)
 	wrongHistory.ReplacedVersion = last - 1
@@ -46,6 +47,11 @@ func TestForcedDeletionSkipsVersionsOnce(t *testing.T) {
 	}
 	if invalid, err := follower.Replay(fetchPage(t, f.store, follower), Commit{}); invalid != nil || err != nil {
 		t.Fatalf("Replay of a valid log returned %+v, %v", invalid, err)
+	}
+	for _, store := range []*Store{f.store, follower} {
+		var lookup Lookup
+		testutil.RequireNoError(t, store.Read("current", &lookup))
+		testutil.RequireNoError(t, lookup.Proof.Verify(store.GetStatus().StateRoot, "current"))
 	}
 	for version, expected := range map[uint64]uint64{1: 1, 64: 64, 70: 70, 71: forcedVersion, 128: forcedVersion, forcedVersion: forcedVersion, forcedVersion + 1: forcedVersion + 1} {
 		for _, store := range []*Store{f.store, follower} {
