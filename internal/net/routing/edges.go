@@ -40,10 +40,10 @@ func (b *Balancer) canKeepConnection(affinity *Affinity, current *Node, now time
 }
 
 func (b *Balancer) getEdgeHedgeDelay() time.Duration {
-	if b.options.EdgeCount == 0 {
+	roundTrip, isMeasured := b.options.RoundTrip.Get()
+	if b.options.EdgeCount == 0 || !isMeasured { // The initial estimate is long enough.
 		return 0
 	}
-	roundTrip, _ := b.options.RoundTrip.Get()
 	return roundTrip + edgeHedgeMargin
 }
 

@@ -14,6 +14,8 @@ import { readBody, type Transport } from "./transport.js";
 
 /** How long a node that failed or stayed silent is tried last. */
 const SUSPENSION_MS = 5000;
+/** Outlasts an election. An edge fails over by itself, so an earlier hedge would mostly add a handshake. */
+const EDGE_HEDGE_MARGIN_MS = 1000;
 const MAX_REFUSAL_BYTES = 1024;
 /** Fits TCP's initial window, so such an exchange takes one round trip. */
 const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
@@ -294,12 +296,13 @@ export class Nodes {
         this.#uploadByteCount -= requestByteCount;
       });
     };
+    const edgeDelayMs = replicas?.hasEdges && this.roundTrip.isMeasured ? this.roundTrip.estimateMs + EDGE_HEDGE_MARGIN_MS : 0;
     parent.deadline?.recordUpload(uploadMs);
     return parent.run((scope) =>
       new HedgedCall<T>(scope, {
         ...call,
         roundTrip: this.roundTrip,
-        hedgeDelayMs: (call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs + uploadMs,
+        hedgeDelayMs: Math.max((call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs, edgeDelayMs) + uploadMs,
         attempt: (endpoint, onProgress) => (requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt)(scope, endpoint, onProgress),
         getHealth: (endpoint) => this.#getHealth(endpoint),
         onSilence: suspend,
