@@ -15,7 +15,8 @@ The two SDKs had separate implementations of the write order, so each fix had to
 | | Apply events at once, and merge at the commit | Not built. Two tabs could give one version to different writes, and the core would already have acted on its own |
 | | Load the other tabs' records, apply the events, and commit if the revision is unchanged. Otherwise undo and repeat | Kept. A request starts only after its commit, so the port needs no `Committed` or `CommitFailed` event. The trace test adds those |
 | Undo | Copy every write before each transaction | 15 to 18 ms of CPU per put, against 5 to 7 ms before: 1,500 puts, 16 at a time, on a busy machine, three alternating runs |
-| | Copy confirmed, saved and archived writes only in the events that change them | Kept: 10 to 12 ms, against 5 to 8 ms before. Each transaction still copies the index of all writes. The trace test applies and undoes each event before it replays it |
+| | Copy confirmed, saved and archived writes only in the events that change them | Kept: 10 to 12 ms, against 5 to 8 ms before. Each transaction still copied the index of all writes. The trace test applies and undoes each event before it replays it |
+| | Also keep only the changed entries of the index, and copy the archive at its first change | Kept. Its CPU time is not measured. Each transaction still copies the array of listed writes and the fields of up to 256 finished ones |
 | Signing | Wait for the signer inside the transaction | Not built. A signer that prompts the user would block every key |
 | | Undo the poll that lacks a signature, sign, and repeat it | Kept |
 | Resending | One background call with batches, as in Go | Not built. A request that hangs must delay no other key, so eight background calls share the rounds, with one write each |

@@ -76,6 +76,8 @@ export interface Outbox extends OutboxConfig {
   registrations: VersionCache;
   /** The fields that objects had at the latest savepoint. */
   savedFields: Map<object, Record<string, unknown>>;
+  /** The entries of `writesById` at the latest savepoint, for the operation IDs that have changed since. */
+  savedIndexEntries: Map<Hex, OwnWrite | undefined>;
   /** These three belong to the latest event. */
   unsettledQueues: Set<KeyQueue>;
   /** The writes to store, or to delete if `writesById` lacks them. */
@@ -104,6 +106,7 @@ export function createOutbox(config: OutboxConfig): Outbox {
     keyVersions: new VersionCache(config.maxKnownVersions),
     registrations: new VersionCache(config.maxKnownVersions),
     savedFields: new Map(),
+    savedIndexEntries: new Map(),
     unsettledQueues: new Set(),
     dirtyWrites: new Set(),
     stateChanges: [],

@@ -1,5 +1,7 @@
+import type { Hex } from "../../protocol/bytes.js";
 import type { Outbox } from "./outbox.js";
 import { listUnresolved } from "./queue.js";
+import type { OwnWrite } from "./record.js";
 
 /** Returns a function that undoes all later events, until the next savepoint. The version caches keep what they learn meanwhile, which stays true. */
 export function createSavepoint(outbox: Outbox): () => void {
@@ -11,6 +13,7 @@ export function createSavepoint(outbox: Outbox): () => void {
     ...(call.runningRequest?.sentWrites ?? []),
   ]);
   outbox.savedFields.clear();
+  outbox.savedIndexEntries.clear();
   saveFields(outbox, [
     outbox,
     outbox.searchBackoff,
@@ -21,22 +24,36 @@ export function createSavepoint(outbox: Outbox): () => void {
     ...calls,
   ]);
   return () => {
+    for (const [operationId, own] of outbox.savedIndexEntries) indexWrite(outbox, operationId, own);
     for (const [original, fields] of outbox.savedFields)
       for (const name in original) (original as Record<string, unknown>)[name] = fields[name];
   };
 }
 
+/** Sets the entry of `operationId` in `writesById`, or deletes it if `own` is undefined. The savepoint keeps only the previous entry. */
+export function indexWrite({ writesById, savedIndexEntries }: Outbox, operationId: Hex, own: OwnWrite | undefined): void {
+  if (!savedIndexEntries.has(operationId)) savedIndexEntries.set(operationId, writesById.get(operationId));
+  if (own) writesById.set(operationId, own);
+  else writesById.delete(operationId);
+}
+
+/** Returns `archivedWrites` for a change. The first change after a savepoint copies the set, because a rollback must restore its order. */
+export function changeArchive(outbox: Outbox): Set<OwnWrite> {
+  if (outbox.savedFields.get(outbox)?.archivedWrites === outbox.archivedWrites) outbox.archivedWrites = new Set(outbox.archivedWrites);
+  return outbox.archivedWrites;
+}
+
 /** Adds `originals` to the savepoint. It starts without the confirmed, saved and archived writes, which are many, so an event calls this before it changes one. */
 export function saveFields(outbox: Outbox, originals: (object | undefined)[]): void {
-  const { savedFields, runningCalls } = outbox;
+  const { savedFields, runningCalls, writesById, archivedWrites } = outbox;
   for (const original of originals) {
     if (!original || savedFields.has(original)) continue;
     const fields: Record<string, unknown> = { ...original };
     for (const name in fields) {
       const field = fields[name];
       if (Array.isArray(field)) fields[name] = field.slice();
-      else if (field instanceof Map && field !== savedFields) fields[name] = new Map(field);
-      else if (field instanceof Set && field !== runningCalls) fields[name] = new Set(field);
+      else if (field instanceof Map && field !== savedFields && field !== writesById) fields[name] = new Map(field);
+      else if (field instanceof Set && field !== runningCalls && field !== archivedWrites) fields[name] = new Set(field);
     }
     savedFields.set(original, fields);
   }

@@ -4,7 +4,7 @@ import { createConflictError, createWithdrawalError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, dequeueWrite, enqueueWrite, inferKnownVersion, type KeyQueue } from "./queue.js";
 import { computeCost, insertBySequence, isActive, isFinished, isUnresolved, type OwnWrite, type WriteRecord } from "./record.js";
-import { saveFields } from "./savepoint.js";
+import { changeArchive, indexWrite, saveFields } from "./savepoint.js";
 
 /** Ends a call under "require" whose write another client of the store has sent. */
 export const UNCONFIRMED_ELSEWHERE = new UnconfirmedError("unconfirmed", "another client of the store has sent the write");
@@ -64,9 +64,9 @@ export function completeSharedWrite(outbox: Outbox, decided: OwnWrite): void {
 
 /** Adds a write to the outbox's lists, but not to its queue. */
 export function insertWrite(outbox: Outbox, added: OwnWrite): void {
-  outbox.writesById.set(added.write.operationId, added);
+  indexWrite(outbox, added.write.operationId, added);
   outbox.nextSequence = Math.max(outbox.nextSequence, added.sequence + 1);
-  if (added.isArchived) return void outbox.archivedWrites.add(added);
+  if (added.isArchived) return void changeArchive(outbox).add(added);
   insertBySequence(outbox.listedWrites, added);
   outbox.byteCount += computeCost(added);
   if (isFinished(added)) outbox.finishedWrites.add(added);
@@ -76,7 +76,7 @@ export function insertWrite(outbox: Outbox, added: OwnWrite): void {
 /** Takes a write out of its queue and the outbox's lists. */
 function unlinkWrite(outbox: Outbox, removed: OwnWrite): void {
   dequeueWrite(changeQueue(outbox, removed.write.key), removed);
-  if (outbox.archivedWrites.delete(removed)) return;
+  if (outbox.archivedWrites.has(removed)) return void changeArchive(outbox).delete(removed);
   outbox.listedWrites.splice(outbox.listedWrites.indexOf(removed), 1);
   outbox.finishedWrites.delete(removed);
   outbox.byteCount -= computeCost(removed);
@@ -90,9 +90,9 @@ export function removeWrite(outbox: Outbox, removed: OwnWrite, shouldArchive: bo
 
 /** Archives or deletes a write that is in no list. */
 export function releaseWrite(outbox: Outbox, released: OwnWrite, shouldArchive: boolean): void {
-  const { archivedWrites } = outbox;
   outbox.dirtyWrites.add(released);
-  if (!shouldArchive) return void outbox.writesById.delete(released.write.operationId);
+  if (!shouldArchive) return indexWrite(outbox, released.write.operationId, undefined);
+  const archivedWrites = changeArchive(outbox);
   released.isArchived = true;
   const [oldest] = archivedWrites.add(released);
   if (oldest && archivedWrites.size > outbox.maxArchivedWrites && archivedWrites.delete(oldest)) releaseWrite(outbox, oldest, false);

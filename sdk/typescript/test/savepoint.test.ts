@@ -1,0 +1,37 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { createOutbox, type OutboxConfig } from "../src/client/outbox/outbox.js";
+import type { OwnWrite } from "../src/client/outbox/record.js";
+import { createSavepoint } from "../src/client/outbox/savepoint.js";
+import { insertWrite, releaseWrite } from "../src/client/outbox/table.js";
+
+function createArchivedWrite(sequence: number): OwnWrite {
+  return { sequence, isArchived: true, write: { operationId: `0${sequence}` } } as OwnWrite;
+}
+
+function createFullOutbox() {
+  const outbox = createOutbox({ maxArchivedWrites: 2, maxKnownVersions: 2 } as OutboxConfig);
+  for (const sequence of [0, 1]) insertWrite(outbox, createArchivedWrite(sequence));
+  return outbox;
+}
+
+test("a savepoint iterates over neither the write index nor the archive", () => {
+  const outbox = createFullOutbox();
+  let iterationCount = 0;
+  for (const collection of [outbox.writesById, outbox.archivedWrites])
+    Object.assign(collection, { [Symbol.iterator]: () => (iterationCount++, [].values()) });
+  createSavepoint(outbox);
+  assert.equal(iterationCount, 0);
+});
+
+test("a rollback restores the write index and the archive's order of eviction", () => {
+  const outbox = createFullOutbox();
+  const rollBack = createSavepoint(outbox);
+  const added = createArchivedWrite(2);
+  insertWrite(outbox, added);
+  releaseWrite(outbox, added, true);
+  assert.deepEqual([...outbox.writesById.keys()], ["01", "02"]);
+  rollBack();
+  assert.deepEqual([...outbox.writesById.keys()].sort(), ["00", "01"]);
+  assert.deepEqual([...outbox.archivedWrites], [0, 1].map(createArchivedWrite));
+});
