@@ -9,19 +9,30 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// A signature names no predecessor, so a key has one write in flight and the last puts time out.
 func TestConcurrentPutsOfOneKeyCompleteOnASlowCluster(t *testing.T) {
 	const putCount, writeLatency = 40, 100 * time.Millisecond
 	f := newFixture(t)
-	c := f.newClient(client.Options{ManualResend: true})
+	f.change(func() {
+		activation := f.log.NewActivation(f.genesis.ID())
+		f.log.SignBoundWrite(activation, protocoltest.NewKey("owner"))
+		f.log.AppendWrite(activation)
+		f.log.Log = f.log.Activate(activation)
+	})
+	c := f.newClient(client.Options{ManualResend: true, Confirmation: client.ConfirmationRequire})
 	f.put(c, "alice/key", "first")
-	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
-		time.Sleep(writeLatency)
-		return answer()
+	f.intercept(onRoute(protocol.RouteWrite, func(ctx context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		// Like a real server, it holds a write that has overtaken its predecessor.
+		for time.Sleep(writeLatency); ; time.Sleep(time.Millisecond) {
+			encoded, err := answer()
+			if response := new(protocol.WriteResponse); err != nil || ctx.Err() != nil || wire.Decode(encoded, response) != nil || response.Results[0].Refusal == nil {
+				return encoded, err
+			}
+		}
 	}), f.servers...)
 	ctx, cancel := context.WithTimeout(f.ctx, putCount*writeLatency/2)
 	defer cancel()
@@ -29,7 +40,8 @@ func TestConcurrentPutsOfOneKeyCompleteOnASlowCluster(t *testing.T) {
 	for index := range putCount {
 		puts.Go(func() error { return getError(c.Put(ctx, "alice/key", fmt.Append(nil, index))) })
 	}
-	testutil.ExpectFailure(t, puts.Wait())
+	expectError(t, puts.Wait(), nil)
+	expectEqual(t, "version", f.get(c, "alice/key").Version, putCount+1)
 }
 
 func TestBackloggedPutStartsNoRequestThatItMustCancel(t *testing.T) {

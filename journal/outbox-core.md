@@ -45,8 +45,4 @@ write of the key applies, and is not repeated for a minute if it goes unused. It
 
 ## Adding pipelined writes
 
-1. `assignVersions` sets each queued write's predecessor hash, and signs again when that or the version changes.
-2. `acceptsWrite` always holds, and `CountSubmittable` allows a repeated key. Retries already keep their order.
-3. `startSend` takes every pending write without a `sender`, and `isBusy` covers only inspections.
-4. `recordTakenVersion` sets `IsQueued` for the sent writes behind the loser, since their chain is broken. The present rules then retry or fail each.
-5. A stopped write's sent successors can still apply, so they keep their signatures until its version has a holder. `assumeCopiedStore` must give an unbounded range to each write behind one that may be retried.
+The plan was to sign each queued write with its predecessor's hash, and to let the successors of a stopped write keep their signatures. [That blocks a deletion](pipelined-writes.md).

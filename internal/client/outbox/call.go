@@ -91,17 +91,20 @@ func (c *call) listOpenTasks() []*task {
 	return slices.DeleteFunc(slices.Clone(c.tasks), func(t *task) bool { return t.isDone })
 }
 
-// acceptsWrite reports whether another write may be signed. An earlier call may need a new version after a conflict, and must not overtake it then.
-func (q *keyQueue) acceptsWrite() bool { return len(q.pending) == 0 || q.getLastPending().task == nil }
-
-// isNext reports whether the task is the next to be signed for its key.
-func (t *task) isNext() bool {
-	return len(t.queue.waiting) > 0 && t.queue.waiting[0] == t && t.queue.acceptsWrite()
+// isNext reports whether t is the next task to be signed for its key. It waits for the end of an earlier call, unless it can be sent at once.
+func (o *Outbox) isNext(t *task) bool {
+	queue := t.queue
+	if len(queue.waiting) == 0 || queue.waiting[0] != t {
+		return false
+	}
+	count := len(queue.pending)
+	return count == 0 || queue.getLastPending().task == nil ||
+		(!t.IsConditional && o.canExtendChain(queue, count, uint64(len(t.Value))) && queue.countInFlight() == count)
 }
 
 // isUnsent reports whether the task's write is the next to be sent, for the first time with its signature.
 func (t *task) isUnsent() bool {
-	return t.write != nil && t.write.IsQueued && t.write == t.queue.getFirstPending()
+	return t.write != nil && !t.write.mayApply() && t.write == t.queue.getFirstPending()
 }
 
 // needsRead reports whether the next task of a key can be neither signed nor refused without a read.
@@ -114,12 +117,12 @@ func (o *Outbox) needsRead(t *task) bool {
 func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 	switch queue := t.queue; {
 	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional:
-		o.reopenWrite(t.write, queue.version, o.config.Log.Binding)
+		o.moveWritesUp(queue)
 	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version:
 		o.stopWrite(t.write, t.newConditionError())
 	case remainingTime > 0 && o.isBacklogged(t, remainingTime):
 		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
-	case !t.isNext() || o.needsRead(t):
+	case !o.isNext(t) || o.needsRead(t):
 	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
 		o.createWrite(t)
 	case t.ExpectedVersion < queue.version || t.ExpectedVersion > queue.getBaseVersion():

@@ -48,7 +48,7 @@ func (o *Outbox) pollCancellation(c *call) {
 func (o *Outbox) continueCancellation(c *call, record *protocol.Write) {
 	target := &c.cancellation.target.Write
 	switch _, isDelegable := protocol.GetRegistrationKey(target.Key); {
-	case !c.cancellation.isRunning() || c.cancellation.target.IsQueued:
+	case !c.cancellation.isRunning() || !c.cancellation.target.mayApply():
 	case len(c.tasks) > 0:
 		c.cancellation.err = errors.Join(errors.New("no confirmed log has its replacement"), c.tasks[0].result.Err)
 	case record.GetVersion()+1 < target.Version:
@@ -56,7 +56,7 @@ func (o *Outbox) continueCancellation(c *call, record *protocol.Write) {
 	case o.config.Signer == protocol.PublicKey{} || (!o.config.IsOwner && !isDelegable):
 		c.cancellation.err = fmt.Errorf("%w: the client has no signing key for key %q", clienterror.ErrUnauthorized, target.Key)
 	case record == nil || record.Tombstone:
-		o.addTask(c, Mutation{OperationID: c.cancellation.replacementID, Key: target.Key, IsConditional: true, ExpectedVersion: target.Version - 1})
+		o.addTask(c, Mutation{OperationID: c.cancellation.replacementID, Key: target.Key, IsConditional: true, ExpectedVersion: record.GetVersion()})
 	default:
 		c.cancellation.copied = record
 	}

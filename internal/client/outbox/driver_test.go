@@ -13,6 +13,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// format2Nonce is the lowest write nonce of entry format 2.
+const format2Nonce = 1<<52 + 1
+
 var errTimeout = errors.New("timeout")
 
 // testDriver gives an Outbox a clock and a store.

@@ -129,7 +129,11 @@ func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 	for _, sent := range request.Writes {
 		var stored outbox.Record
 		h.expectError(wire.Decode(h.records[sent.Sequence], &stored), nil)
-		h.expectEqual("stored record of a sent write", fmt.Sprint(stored.Write, stored.IsQueued), fmt.Sprint(sent.Write, false))
+		if sent.Write.Predecessor.IsZero() {
+			h.expectEqual("stored record of a sent write", fmt.Sprint(stored.Write, stored.IsQueued), fmt.Sprint(sent.Write, false))
+		} else if h.isBlocked { // Otherwise an earlier response may have decided it.
+			h.expectEqual("last stored chained version", stored.ChainedVersions.Last, sent.Write.Version)
+		}
 		h.expectEqual("the value of a sent write is stored", sent.Write.Tombstone || string(h.values[sent.Sequence]) == h.contents[sent.Write.ValueHash], true)
 		h.received, requestBytes = append(h.received, sent.Write), requestBytes+int(sent.ValueBytes)
 	}
@@ -151,6 +155,9 @@ func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 		} else {
 			holder := &h.log[sent.Write.Key][sent.Write.Version-1]
 			answer.Holders = append(answer.Holders, outbox.Holder{Write: *holder, Receipt: newReceipt(h.config.Log, holder), Operation: uint64(h.requestCount)})
+			if latest := &h.log[holder.Key][len(h.log[holder.Key])-1]; sent.Write.Binding.HasFormat2() && *holder != sent.Write && latest != holder {
+				answer.Holders = append(answer.Holders, outbox.Holder{Write: *latest, Receipt: newReceipt(h.config.Log, latest)})
+			}
 		}
 	}
 	if h.losesResponses {
@@ -162,7 +169,8 @@ func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 }
 
 func (h *harness) applyWrite(write protocol.Write) {
-	if write.Version == uint64(len(h.log[write.Key])+1) && write.Binding.Nonce == h.config.Log.Binding.Nonce {
+	written := h.log[write.Key]
+	if write.Version == uint64(len(written)+1) && write.Binding.Nonce == h.config.Log.Binding.Nonce && (len(written) == 0 || write.CanReplace(written[len(written)-1].Hash())) {
 		h.log[write.Key] = append(h.log[write.Key], write)
 	}
 }

@@ -39,7 +39,8 @@ func (o *Outbox) NeedsReceipt(holder *protocol.Write, isConfirmed bool) bool {
 // findOwnWrite also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid.
 func (o *Outbox) findOwnWrite(holder *protocol.Write, isConfirmed bool) *write {
 	own := o.writesByID[holder.OperationID]
-	if own != nil && (own.Write == *holder || (isConfirmed && own.Write.Key == holder.Key && own.Write.Signer == holder.Signer && own.Write.ValueHash == holder.ValueHash)) {
+	if own != nil && (own.Write == *holder || (own.sentWrite == *holder && own.ChainedVersions.contains(holder.Version)) ||
+		(isConfirmed && own.Write.Key == holder.Key && own.Write.Signer == holder.Signer && own.Write.ValueHash == holder.ValueHash)) {
 		return own
 	}
 	return nil
@@ -59,6 +60,7 @@ func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 		}
 	}
 	for index := range h.holders {
+		o.breakChains(queue, h.holders[index].Write.Version)
 		o.recordTakenVersion(queue, h.holders[index].Write.Version)
 	}
 	for _, stopped := range queue.stopped {
@@ -70,6 +72,8 @@ func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool) {
 	own := o.findOwnWrite(&holder.Write, isConfirmed)
 	switch {
+	case own == nil && isConfirmed && o.HasFormat2(): // The response also has the key's latest entry.
+		o.recordVersion(queue.key, holder.Write.Version)
 	case own == nil:
 		o.versions.remove(queue.key)
 		queue.isVersionRecent = false
@@ -79,12 +83,17 @@ func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool)
 		}
 		own.Operation = holder.Operation
 		o.recordReceipt(queue, own, Receipted, holder.Receipt, isConfirmed)
-		o.recordVersion(queue.key, holder.Write.Version)
+		// An earlier client of the store may have had the receipts of chained writes above a loaded one.
+		if queue.version = max(queue.version, holder.Write.Version); !own.isLoaded || !o.HasFormat2() || o.isVersionFresh(queue.key) {
+			o.recordVersion(queue.key, queue.version)
+		} else {
+			o.versions.add(queue.key, queue.version, o.now-o.config.VersionLifetime) // It is only a lower bound.
+		}
 	case isConfirmed:
 		if own.Receipt == holder.Receipt {
 			o.confirmWrite(own)
 		}
-		queue.followWrite(own, holder.Write.Version, true)
+		o.followWrite(queue, own, holder.Write.Version, true)
 	}
 }
 
@@ -92,7 +101,7 @@ func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool)
 func (o *Outbox) recordReceipt(queue *keyQueue, own *write, state State, receipt Receipt, isConfirmed bool) {
 	// A later write has moved down to the version of a stopped one, and only a confirmed log may move it up again.
 	if isConfirmed || own.isActive() {
-		queue.followWrite(own, own.Write.Version, isConfirmed)
+		o.followWrite(queue, own, own.Write.Version, isConfirmed)
 	}
 	if queue.removeWrite(own); own.State == Withdrawn {
 		o.finished = removeElement(o.finished, own)
@@ -101,19 +110,23 @@ func (o *Outbox) recordReceipt(queue *keyQueue, own *write, state State, receipt
 		o.unconfirmed = append(o.unconfirmed, own)
 	}
 	own.Receipt, own.PreviousReceipt, own.IsConfirmed = receipt, Receipt{}, isConfirmed
-	own.IsQueued, own.IsStopped, own.MayBeRetried, own.HasMissingHolder, own.CopyVersions = false, false, false, false, VersionRange{}
+	own.IsQueued, own.IsStopped, own.MayBeRetried, own.HasMissingHolder, own.CopyVersions, own.ChainedVersions = false, false, false, false, VersionRange{}, VersionRange{}
 	if o.setState(own, state, nil); own.sender == nil { // Otherwise its call first waits for the confirmation.
 		o.completeWrite(own, nil)
 	}
 }
 
-// followWrite lets the writes after own replace it. The store needs no change, because Load infers that from their versions.
-func (q *keyQueue) followWrite(own *write, version uint64, isConfirmed bool) {
-	for _, writes := range [][]*write{q.stopped, q.pending} {
+// followWrite lets the writes after own replace it. Load infers that from the versions of the pending ones, so the store needs no change for those.
+func (o *Outbox) followWrite(queue *keyQueue, own *write, version uint64, isConfirmed bool) {
+	for _, writes := range [][]*write{queue.stopped, queue.pending} {
 		for _, later := range writes {
 			if later.Sequence <= own.Sequence {
 				continue
 			}
+			if later.IsStopped && !later.ChainedVersions.isEmpty() {
+				o.markDirty(later)
+			}
+			later.ChainedVersions.removeUpTo(version)
 			if later.KnownVersion = max(later.KnownVersion, version); isConfirmed {
 				later.CopyVersions.removeUpTo(version)
 			}
@@ -124,8 +137,9 @@ func (q *keyQueue) followWrite(own *write, version uint64, isConfirmed bool) {
 // recordMissingVersion takes the fact that an unknown write holds version. That may be any write which was sent with it.
 func (o *Outbox) recordMissingVersion(queue *keyQueue, version uint64, includesPending bool) {
 	for _, own := range queue.listUnresolved() {
-		if (own.Write.Version == version || o.mayHaveMovedDown(own, version)) && !own.IsQueued && (includesPending || own.IsStopped) {
-			own.IsQueued, own.HasMissingHolder = true, true
+		mayHold := own.ChainedVersions.contains(version) || (!own.IsQueued && (own.Write.Version == version || o.mayHaveMovedDown(own, version)))
+		if mayHold && (includesPending || own.IsStopped) {
+			own.IsQueued, own.HasMissingHolder, own.ChainedVersions = true, true, VersionRange{}
 		}
 	}
 	if includesPending {
@@ -142,7 +156,7 @@ func (o *Outbox) recordTakenVersion(queue *keyQueue, version uint64) {
 			own.IsQueued, own.Problem = true, newConflictError(queue.key, version)
 		}
 		switch {
-		case own.IsStopped:
+		case own.IsStopped || !own.ChainedVersions.isEmpty():
 		case own.HasMissingHolder:
 			o.stopWrite(own, cmp.Or(own.Problem, fmt.Errorf("no node retains the entry of key %q version %d", queue.key, version)))
 		case version <= own.KnownVersion || version > own.Write.Version:

@@ -21,6 +21,8 @@ type modelServer struct {
 	received       []protocol.Write
 	publisherKey   protocol.PublicKey
 	generation     int
+	// chainedCount is the number of applied writes with a predecessor.
+	chainedCount int
 	// hasLowDisks refuses a large value with CodeNoSpace until the faults end, instead of with CodeTooLarge.
 	hasLowDisks bool
 }
@@ -34,6 +36,13 @@ func (m *model) applyWrite(write protocol.Write) {
 	}
 	if write.Version != m.getVersion(write.Key)+1 || write.RegistrationVersion != m.getVersion(registrationKey) {
 		return
+	}
+	if !write.Predecessor.IsZero() {
+		m.requiref(write.Binding.HasFormat2(), "a write of entry format 1 has a predecessor")
+		if !write.CanReplace(m.log[write.Key][write.Version-2].Hash()) {
+			return
+		}
+		m.chainedCount++
 	}
 	applied := m.findOperation(write.OperationID)
 	m.tracef("the server applies write %d as version %d", applied.number, write.Version)
@@ -104,7 +113,7 @@ func (m *model) serveWrites(call *modelCall, request *outbox.Request) {
 	}
 	var failure error
 	for _, sent := range request.Writes {
-		m.tracef("write %d is sent as version %d", m.findOperation(sent.Write.OperationID).number, sent.Write.Version)
+		m.tracef("write %d is sent as version %d, chained %t", m.findOperation(sent.Write.OperationID).number, sent.Write.Version, !sent.Write.Predecessor.IsZero())
 		m.requiref(sent.Write.Signature != protocol.Signature{}, "a write is sent without a signature")
 		if m.received = append(m.received, sent.Write); sent.ValueBytes > modelMaxValueBytes && !m.hasLowDisks {
 			failure = protocol.Errorf(protocol.CodeTooLarge, "too large")
@@ -127,6 +136,9 @@ func (m *model) serveWrites(call *modelCall, request *outbox.Request) {
 			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeNoSpace}
 		} else if holder := m.answerWrite(request.Writes[index].Write, isForged); holder != nil {
 			answer.Holders = append(answer.Holders, outbox.Holder{Write: *holder, Receipt: newReceipt(m.getLog(), holder)})
+			if written := m.log[holder.Key]; m.hasFormat2 && *holder != request.Writes[index].Write && m.getVersion(holder.Key) > holder.Version {
+				answer.Holders = append(answer.Holders, outbox.Holder{Write: written[len(written)-1], Receipt: newReceipt(m.getLog(), &written[len(written)-1])})
+			}
 		} else {
 			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeForbidden}
 		}

@@ -67,6 +67,29 @@ func checkModelSeeds(t *testing.T, hasNonces bool) {
 func checkModelSeed(t *testing.T, seed uint64, hasNonces bool) {
 	m := newModel(t, seed)
 	m.hasNonces, m.successor = hasNonces, m.successor || hasNonces
+	m.runAndCheck()
+}
+
+func TestPipelinedOutboxMatchesItsModel(t *testing.T) {
+	chainedCount := 0
+	for seed := range 4 * *modelSeedCount {
+		chainedCount += checkPipelinedSeed(t, seed)
+	}
+	if chainedCount == 0 {
+		t.Fatal("no write with a predecessor was applied")
+	}
+}
+
+// checkPipelinedSeed returns the number of applied writes with a predecessor.
+func checkPipelinedSeed(t *testing.T, seed uint64) int {
+	m := newModel(t, seed)
+	m.hasNonces, m.hasFormat2, m.loss = true, true, m.loss && seed%3 > 0
+	m.restart()
+	m.runAndCheck()
+	return m.chainedCount
+}
+
+func (m *model) runAndCheck() {
 	var backups []storeBackup
 	for index := range 250 {
 		if m.runRandomEvent(); index%25 == 0 {
@@ -76,7 +99,7 @@ func checkModelSeed(t *testing.T, seed uint64, hasNonces bool) {
 	backup := maps.Clone(m.records)
 	m.drain()
 	m.checkOutcomes()
-	if seed%2 == 0 {
+	if m.seed%2 == 0 {
 		m.checkCancellationsOnBackup(backup)
 		for _, earlier := range backups {
 			m.checkReportsOnBackup(earlier)
@@ -130,11 +153,11 @@ type model struct {
 	testDriver
 	faults
 	modelServer
-	seed      uint64
-	random    *rand.Rand
-	trace     []string
-	isHealthy bool
-	hasNonces bool
+	seed                  uint64
+	random                *rand.Rand
+	trace                 []string
+	isHealthy             bool
+	hasNonces, hasFormat2 bool
 	// isOnBackup says that the client runs on a restored store, and that the log no longer changes.
 	isOnBackup bool
 	// supersededWithoutPruningErr names a write that was superseded although the entry of its latest version was not pruned.
@@ -176,7 +199,7 @@ func (m *model) drawFault(isEnabled bool, period int) bool {
 func (m *model) runRandomEvent() {
 	key := modelKeys[m.random.IntN(3)/2]
 	switch m.now += time.Duration(m.random.IntN(300)) * time.Millisecond; {
-	case m.drawFault(m.signer != protocol.PublicKey{} && len(m.calls) < 4, 8):
+	case m.drawFault(m.signer != protocol.PublicKey{} && len(m.calls) < 4, 8), m.drawFault(m.signer != protocol.PublicKey{} && m.hasFormat2 && len(m.calls) < 6, 8):
 		m.submit(key)
 	case m.drawFault(len(m.operations) > 0, 25):
 		m.cancel(m.operations[max(0, len(m.operations)-1-m.random.IntN(4))])
@@ -226,7 +249,13 @@ func (m *model) saveReceiptedWrites() {
 	}
 }
 
-func (m *model) getLog() outbox.Log { return newLog(uint64(m.generation), m.hasNonces) }
+func (m *model) getLog() outbox.Log {
+	log := newLog(uint64(m.generation), m.hasNonces)
+	if m.hasFormat2 {
+		log.Binding.Nonce += format2Nonce
+	}
+	return log
+}
 
 // replaceLog commits at once, because a driver stores its log together with the outbox's changes.
 func (m *model) replaceLog(keepsConfirmedWrites bool) {
@@ -566,7 +595,10 @@ func (m *model) checkLossyMigration() {
 
 // checkWriteAfterPruning writes a key whose cached version is old, and whose next version is pruned.
 func (m *model) checkWriteAfterPruning() {
-	key := modelKeys[0]
+	key, maxAge := modelKeys[0], 5*time.Second
+	if m.hasFormat2 {
+		maxAge = 10 * time.Minute
+	}
 	m.restart()
 	m.handle(outbox.VersionRead{Key: key, Version: m.getVersion(key)})
 	for range 2 {
@@ -576,6 +608,6 @@ func (m *model) checkWriteAfterPruning() {
 		for range 2 {
 			m.log[key] = append(m.log[key], protocol.Write{Key: key, Version: m.getVersion(key) + 1, Tombstone: true})
 		}
-		m.prunedVersions[key], m.now = m.getVersion(key), m.now+5*time.Second
+		m.prunedVersions[key], m.now = m.getVersion(key), m.now+maxAge
 	}
 }

@@ -29,10 +29,13 @@ type Limits struct {
 	MaxKnownVersions  int
 	// VersionLifetime is the age up to which a known version lets a write be signed and stored without a read.
 	VersionLifetime time.Duration
-	// MaxSentVersionAge is the age from which a call reads the version again before it sends that write. By then, pruning or
+	// MaxSentVersionAge is the age from which a call reads the version again before it sends a write of entry format 1. By then, pruning or
 	// a migration may have removed the entry that would prove a conflict. Each takes longer with the default block interval.
 	MaxSentVersionAge time.Duration
 	MaxRequestWrites  int
+	// MaxChainWrites bounds the writes of one key that are in flight. A value above MaxChainedValueBytes is in flight alone.
+	MaxChainWrites       int
+	MaxChainedValueBytes uint64
 	// MaxSearchedVersions bounds how many of a write's CopyVersions one inspection searches.
 	MaxSearchedVersions uint64
 	// MinSplitBytes is the size below which a request is not split after a timeout or an outage.
@@ -46,9 +49,9 @@ type Limits struct {
 // DefaultLimits returns the limits of the SDK.
 func DefaultLimits() Limits {
 	return Limits{
-		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 4096, VersionLifetime: 10 * time.Minute,
+		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 1 << 16, VersionLifetime: 10 * time.Minute,
 		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MaxSearchedVersions: 17, MinSplitBytes: 256 << 10,
-		MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
+		MaxChainWrites: 256, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 	}
 }
 
@@ -96,6 +99,8 @@ type Outbox struct {
 	searchBackoff backoff
 	// registrations has only those that name the signer.
 	versions, registrations versionCache
+	// sentCount is the id of the latest chainLink.
+	sentCount uint64
 	// suspendedAt is the time of the latest ClockSuspended.
 	suspendedAt time.Duration
 

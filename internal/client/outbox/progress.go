@@ -57,7 +57,7 @@ func (o *Outbox) removeSaved(isRemovable func(*write) bool, archivesAll bool) {
 			return false
 		}
 		o.byteCount -= own.getCost()
-		o.releaseWrite(own, archivesAll || own.IsDetached)
+		o.releaseWrite(own, archivesAll || own.IsDetached || o.hasWritesToRebind(own.Write.Key))
 		return true
 	})
 }

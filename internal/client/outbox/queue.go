@@ -16,7 +16,7 @@ var ErrWithdrawn = errors.New("write was withdrawn")
 // keyQueue holds the unresolved writes of one key.
 type keyQueue struct {
 	key string
-	// pending and stopped are ascending by sequence number. Only the first pending write is ever sent.
+	// pending and stopped are ascending by sequence number. Only the first pending write is sent without a predecessor.
 	pending, stopped []*write
 	// waiting follows pending, and is not signed yet.
 	waiting []*task
@@ -110,12 +110,12 @@ func (q *keyQueue) inferKnownVersion(next *write) uint64 {
 
 // needsResend reports whether no call is sending the first pending write or waiting for it.
 func (q *keyQueue) needsResend() bool {
-	return len(q.pending) > 0 && q.pending[0].task == nil && !q.isBusy
+	return len(q.pending) > 0 && q.pending[0].task == nil && q.pending[0].sender == nil && !q.isBusy
 }
 
 // needsSearch reports whether only the holders of its CopyVersions keep a stopped write from its outcome.
 func (q *keyQueue) needsSearch() bool {
-	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return stopped.IsQueued })
+	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() })
 }
 
 // stopWrite ends the sending of a pending write for good.
@@ -150,12 +150,13 @@ func (o *Outbox) settleQueue(queue *keyQueue) {
 	for _, stopped := range slices.Clone(queue.stopped) {
 		o.settleStopped(queue, stopped)
 	}
-	for _, pending := range queue.pending {
-		if pending.task != nil {
-			o.wakeCall(pending.task.call.id)
-		}
+	if index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.task != nil }); index >= 0 {
+		o.wakeCall(queue.pending[index].task.call.id)
 	}
-	if len(queue.waiting) > 0 && queue.acceptsWrite() {
+	if next := o.findChainable(queue, queue.countInFlight()); next != nil && next.task != nil {
+		o.wakeCall(next.task.call.id)
+	}
+	if len(queue.waiting) > 0 && o.isNext(queue.waiting[0]) {
 		o.wakeCall(queue.waiting[0].call.id)
 	}
 	if queue.needsResend() || queue.needsSearch() {
@@ -187,13 +188,13 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 // settleStopped gives a stopped write its outcome once no signature of it can apply, and none may have applied unnoticed.
 func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 	wasListed, hasCaller := stopped.State == Withdrawn, stopped.task != nil
-	switch isDecided := stopped.IsQueued && stopped.CopyVersions.isEmpty(); {
+	switch isDecided := !stopped.mayApply() && stopped.CopyVersions.isEmpty(); {
 	case isDecided && stopped.HasMissingHolder:
 		o.setState(stopped, Superseded, stopped.Problem)
 		o.detachWrite(stopped, stopped.Problem)
 	case isDecided:
 		o.setState(stopped, Failed, stopped.Problem)
-	case !wasListed && (!stopped.IsQueued || errors.Is(stopped.Problem, ErrWithdrawn)):
+	case !wasListed && (stopped.mayApply() || errors.Is(stopped.Problem, ErrWithdrawn)):
 		stopped.IsDetached = true
 		o.setState(stopped, Withdrawn, stopped.Problem)
 		o.abortSend(stopped)
@@ -216,6 +217,7 @@ func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pendin
 
 func (o *Outbox) signIfPossible(pending *write) {
 	if !pending.isSigned() && o.canSign(pending) {
+		pending.Write.Predecessor = protocol.Hash{}
 		o.config.Sign(&pending.Write)
 	}
 }

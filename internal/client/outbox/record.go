@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -48,6 +49,21 @@ type VersionRange struct{ First, Last uint64 }
 
 func (r *VersionRange) isEmpty() bool { return r.First == 0 }
 
+func (r *VersionRange) contains(version uint64) bool { return r.First <= version && version <= r.Last }
+
+// add extends the range to version.
+func (r *VersionRange) add(version uint64) {
+	r.First, r.Last = min(cmp.Or(r.First, version), version), max(r.Last, version)
+}
+
+// Code implements wire.Message for a range that is not empty.
+func (r *VersionRange) Code(c *wire.Codec) {
+	c.Uint(&r.First)
+	if c.Uint(&r.Last); r.isEmpty() || r.First > r.Last {
+		c.Failf("write has the invalid version range %d to %d", r.First, r.Last)
+	}
+}
+
 // removeUpTo removes version and all lower ones.
 func (r *VersionRange) removeUpTo(version uint64) {
 	if r.First = max(r.First, version+1); r.First > r.Last {
@@ -86,6 +102,8 @@ type Record struct {
 	IsStopped bool `sample:"-"`
 	// CopyVersions are those with which the original of a copied store may have sent the write, and whose holders are not known yet.
 	CopyVersions VersionRange `sample:"-"`
+	// ChainedVersions are those with which the write was sent behind a predecessor, and whose holders are not known yet.
+	ChainedVersions VersionRange `sample:"-"`
 	// HasMissingHolder says that no node retains the entry of a version that the write may hold.
 	HasMissingHolder bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
@@ -106,9 +124,10 @@ func (r *Record) Code(c *wire.Codec) {
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
 	hasKnownVersion, hasPreviousReceipt, hasCopyVersions := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}, !r.CopyVersions.isEmpty()
+	hasChainedVersions := !r.ChainedVersions.isEmpty()
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
-		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
@@ -136,10 +155,10 @@ func (r *Record) codeState(c *wire.Codec) {
 		}
 	}
 	if hasCopyVersions {
-		c.Uint(&r.CopyVersions.First)
-		if c.Uint(&r.CopyVersions.Last); r.CopyVersions.isEmpty() || r.CopyVersions.First > r.CopyVersions.Last {
-			c.Failf("write has the invalid version range %d to %d", r.CopyVersions.First, r.CopyVersions.Last)
-		}
+		r.CopyVersions.Code(c)
+	}
+	if hasChainedVersions {
+		r.ChainedVersions.Code(c)
 	}
 }
 
@@ -171,7 +190,10 @@ type write struct {
 	// isRefused says that Problem is a refusal that no inspection has examined yet.
 	isRefused bool
 	// sender is the call whose running request has the write, or nil.
-	sender             *call
+	sender *call
+	// sentWrite and link are from the latest send.
+	sentWrite          protocol.Write
+	link               chainLink
 	isDirty, isRemoved bool
 	// isLoaded says that the write is from a store, which may be a copy.
 	isLoaded bool

@@ -123,6 +123,7 @@ func (o *Outbox) finishRequest(c *call) *request {
 	}
 	for _, sent := range finished.sent {
 		sent.sender = nil
+		o.changeQueue(sent.Write.Key)
 	}
 	c.request = nil
 	return finished
@@ -135,7 +136,7 @@ func (o *Outbox) startRead(c *call, tasks []*task) bool {
 	for _, t := range tasks {
 		if t.isUnsent() && !t.hasRead && !o.isVersionFresh(t.Key) {
 			readers = append(readers, t)
-		} else if t.isNext() && o.needsRead(t) {
+		} else if o.isNext(t) && o.needsRead(t) {
 			readers, read.IsOptional = append(readers, t), false
 			if _, isRegistered := o.findRegistration(t.Key); !isRegistered {
 				read.addRegistrationKey(t.Key)
@@ -164,7 +165,10 @@ func (o *Outbox) serveQueues(c *call, queues []*keyQueue) bool {
 	var inspected, sendable []*keyQueue
 	for _, queue := range queues {
 		first := queue.getFirstPending()
-		if first == nil || queue.isBusy || queue.retryAt > o.now || (first.task != nil && first.task.call != c) {
+		if next := o.findChainable(queue, queue.countInFlight()); next != nil && !next.isAwaitedByAnother(c) {
+			sendable = append(sendable, queue)
+		}
+		if first == nil || first.sender != nil || queue.isBusy || queue.retryAt > o.now || first.isAwaitedByAnother(c) {
 			continue
 		}
 		if o.signIfPossible(first); !first.isSigned() {
@@ -199,6 +203,9 @@ func (o *Outbox) startInspection(c *call, queues []*keyQueue, examinesRefusals b
 			for versions := own.CopyVersions; !versions.isEmpty() && versions.First < own.CopyVersions.First+o.config.MaxSearchedVersions; versions.removeUpTo(versions.First) {
 				search.Versions = append(search.Versions, versions.First)
 			}
+			for versions := own.ChainedVersions; !versions.isEmpty(); versions.removeUpTo(versions.First) {
+				search.Versions = append(search.Versions, versions.First)
+			}
 			if own.PreviousReceipt != (Receipt{}) {
 				search.PreviousWrites = append(search.PreviousWrites, own.Record)
 			}
@@ -213,28 +220,33 @@ func (o *Outbox) startInspection(c *call, queues []*keyQueue, examinesRefusals b
 	o.startRequest(c, inspection)
 }
 
-// startSend takes the first pending write of each queue while they fit in one request. The first always does. A signature
-// names no predecessor, so a second write of a key would apply after whichever write takes the version of the first.
+// startSend takes the pending writes of each queue that c may send, while they fit in one request. The first always does.
 func (o *Outbox) startSend(c *call, queues []*keyQueue) {
 	send := &request{Request: Request{Kind: Send}}
 	cost, maxCost, valueBytes := int64(0), int64(math.MaxInt64), uint64(0)
 	for _, queue := range queues {
-		next, queueMaxCost := queue.pending[0], min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
-		isFull := len(send.sent) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
-		if isFull && len(send.sent) > 0 {
-			continue
+		start := queue.countInFlight()
+		for index, next := start, queue.pending[start]; next != nil && !next.isAwaitedByAnother(c); index, next = index+1, o.findChainable(queue, index+1) {
+			queueMaxCost := min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
+			isFull := len(send.sent) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
+			if isFull && len(send.sent) > 0 {
+				break
+			}
+			o.prepareSend(c, o.changeQueue(queue.key), index)
+			send.sent, cost, maxCost, valueBytes = append(send.sent, next), cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
+			if index == start {
+				send.RefusedBy = append(send.RefusedBy, queue.refusedBy...)
+			}
+			if index == 0 {
+				send.busyQueues = append(send.busyQueues, queue)
+			}
 		}
-		send.sent = append(send.sent, next)
-		cost, maxCost, valueBytes = cost+next.getCost(), queueMaxCost, valueBytes+next.ValueBytes
-		send.busyQueues, send.RefusedBy = append(send.busyQueues, queue), append(send.RefusedBy, queue.refusedBy...)
 	}
 	slices.SortFunc(send.sent, compareSequences)
 	for _, next := range send.sent {
-		if next.sender = c; next.IsQueued {
-			next.IsQueued = false
-			o.markDirty(next)
-		}
-		send.Writes = append(send.Writes, OutgoingWrite{Record: next.Record, Value: next.value})
+		outgoing := OutgoingWrite{Record: next.Record, Value: next.value}
+		outgoing.Write = next.sentWrite
+		send.Writes = append(send.Writes, outgoing)
 	}
 	// Each large upload postpones a call's default timeout, so that does not end the repetitions of one write.
 	if id := send.sent[0].Write.OperationID; id != c.repeatedID {

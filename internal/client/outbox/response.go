@@ -13,10 +13,15 @@ import (
 var errUnconfirmedConflict = errors.New("a response that is not confirmed shows another write with this version")
 
 func (e SendAnswered) apply(o *Outbox) {
-	send := o.calls[e.Call].request
-	if send.answer = e; send.logID == o.config.Log.ID {
-		o.recordAnswer(e.Holders, e.IsConfirmed)
+	c := o.calls[e.Call]
+	if c.request.answer = e; c.request.logID != o.config.Log.ID {
+		return
 	}
+	// An unconfirmed holder must not end another call, which has its own confirmation policy.
+	o.recordAnswer(slices.DeleteFunc(slices.Clone(e.Holders), func(holder Holder) bool {
+		own := o.writesByID[holder.Write.OperationID]
+		return !e.IsConfirmed && own != nil && own.isAwaitedByAnother(c)
+	}), e.IsConfirmed)
 }
 
 func (o *Outbox) recordAnswer(holders []Holder, isConfirmed bool) {
@@ -26,6 +31,7 @@ func (o *Outbox) recordAnswer(holders []Holder, isConfirmed bool) {
 }
 
 // isUnanswered reports whether the write of a send with that index still waits for the outcome of the signature that was sent.
+// The failure of a chained signature may be that of its predecessor, so it does not count against the write.
 func (r *request) isUnanswered(index int) bool {
 	return r.sent[index].isActive() && r.sent[index].Write == r.Writes[index].Write
 }
@@ -97,6 +103,11 @@ func (o *Outbox) failSend(send *request, err error) bool {
 	}
 	for index, sent := range send.sent {
 		if !send.isUnanswered(index) {
+			if sent.isActive() && sent.link.previousID != 0 {
+				sent.Problem = err
+			} else if sent.State == Saved || (sent.State == Receipted && sent.IsConfirmed) { // The response to another request has shown it.
+				o.completeWrite(sent, nil)
+			}
 			continue
 		}
 		queue := o.queues[sent.Write.Key]
@@ -164,7 +175,11 @@ type inspection struct {
 
 // isRevoked reports whether the registration of own has changed before its version was taken.
 func (i *inspection) isRevoked(own *write) bool {
-	return i.record.GetVersion() < own.Write.Version && own.Write.RegistrationVersion > 0 && i.registrationVersion > own.Write.RegistrationVersion
+	return i.record.GetVersion() < own.Write.Version && i.hasLaterRegistration(own)
+}
+
+func (i *inspection) hasLaterRegistration(own *write) bool {
+	return own.Write.RegistrationVersion > 0 && i.registrationVersion > own.Write.RegistrationVersion
 }
 
 func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRefusal bool) {
@@ -180,6 +195,11 @@ func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRe
 	}
 	o.recordHistory(queue, found.history)
 	o.recordVersion(queue.key, found.record.GetVersion())
+	for _, own := range queue.listUnresolved() {
+		if found.record.GetVersion() < own.ChainedVersions.First && (found.hasLaterRegistration(own) || o.isForEarlierLog(own)) {
+			o.clearChainedVersions(own)
+		}
+	}
 	if examinesRefusal && first.isRefused {
 		o.examineRefusal(queue, first, found)
 	}

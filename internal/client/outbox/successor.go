@@ -37,6 +37,9 @@ func (e LogReplaced) apply(o *Outbox) {
 			own.PreviousReceipt, own.Receipt, own.Operation, own.IsDetached = own.Receipt, Receipt{}, 0, own.task == nil
 			o.setState(own, Pending, nil)
 			o.changeQueue(own.Write.Key).insertWrite(own)
+			if own.task != nil { // Its queue may have been empty while it waited for a confirmation.
+				own.task.queue = o.queues[own.Write.Key]
+			}
 			mayHaveLostWrites[own.Write.Key] = true
 		}
 		// The successor may give the versions of the client's earlier writes to another client.
@@ -81,6 +84,12 @@ func (o *Outbox) recordPredecessors(queue *keyQueue, inherited *write, receipt R
 			o.recordReceipt(queue, earlier, Receipted, receipt, true)
 		}
 	}
+}
+
+// hasWritesToRebind reports whether rebindWrite may still need to recognize the record of key as the client's own.
+func (o *Outbox) hasWritesToRebind(key string) bool {
+	queue := o.queues[key]
+	return queue != nil && slices.ContainsFunc(queue.pending, o.isForEarlierLog)
 }
 
 // rebindWrite signs the first pending write of queue, which is for an earlier log, for the current one. record has the
@@ -133,7 +142,10 @@ func (o *Outbox) mayHaveMovedDown(own *write, version uint64) bool {
 // closeGap withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end.
 func (o *Outbox) closeGap(queue *keyQueue) {
 	for _, pending := range slices.Clone(queue.pending) {
-		if pending.KnownVersion = min(pending.KnownVersion, queue.version); !pending.IsQueued {
+		if pending.ChainedVersions.isEmpty() { // A chained signature may follow any holder of KnownVersion.
+			pending.KnownVersion = min(pending.KnownVersion, queue.version)
+		}
+		if pending.mayApply() {
 			o.stopWrite(pending, fmt.Errorf("%w: key %q has version %d, so version %d cannot apply", ErrWithdrawn, queue.key, queue.version, pending.Write.Version))
 		}
 	}

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,7 @@ func (e Load) apply(o *Outbox) {
 		if o.insertWrite(loaded); loaded.isActive() {
 			// The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
 			loaded.KnownVersion = max(loaded.KnownVersion, queue.inferKnownVersion(loaded))
+			loaded.ChainedVersions.removeUpTo(loaded.KnownVersion)
 		}
 		if !e.IsShared && (loaded.State == Pending || loaded.State == Withdrawn) && !loaded.IsStopped {
 			o.assumeCopiedStore(queue, loaded, receiptedVersions[queue.key])
@@ -60,17 +62,19 @@ func (e Load) apply(o *Outbox) {
 }
 
 // assumeCopiedStore sets the versions with which the original of the store may have sent loaded. There, an unconditional write moves down if
-// an earlier one is canceled, and up behind each stopped one that applies. A call that was still running signs it with any later version.
+// an earlier one is canceled, and up behind each stopped one that applies. A call that was still running signs it, and so moves the later ones, to any higher version.
 func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVersion uint64) {
 	versions := VersionRange{loaded.Write.Version, loaded.Write.Version}
 	if loaded.IsUnconditional {
 		if versions.Last += uint64(len(queue.stopped)); loaded.IsQueued {
 			versions.First = min(versions.First, loaded.KnownVersion+1)
 		}
-		if loaded.State == Pending && receiptedVersion > loaded.KnownVersion { // A stopped write has an unconfirmed receipt, which moves nothing yet.
-			versions.Last += receiptedVersion - loaded.KnownVersion
+		// A stopped write has an unconfirmed receipt, which moves nothing yet. It will move the first pending write, and so the later ones.
+		if knownVersion := min(loaded.KnownVersion, cmp.Or(queue.getFirstPending(), loaded).KnownVersion); loaded.State == Pending && receiptedVersion > knownVersion {
+			versions.Last += receiptedVersion - knownVersion
 		}
-		if loaded.MayBeRetried = loaded.MayBeRetried || (loaded.State == Pending && !loaded.IsDetached); loaded.MayBeRetried {
+		if loaded.MayBeRetried = loaded.MayBeRetried || (loaded.State == Pending && !loaded.IsDetached); loaded.MayBeRetried ||
+			(loaded.State == Pending && o.HasFormat2() && slices.ContainsFunc(queue.pending, func(earlier *write) bool { return earlier.MayBeRetried })) {
 			versions.Last = wire.MaxUint
 		}
 	}
@@ -149,8 +153,13 @@ func (o *Outbox) releaseWrite(released *write, shouldArchive bool) {
 // evictFinished enforces both limits on finished writes. It takes a withdrawn write last, because that has no outcome yet.
 func (o *Outbox) evictFinished() {
 	for len(o.finished) > o.config.MaxFinishedWrites || (len(o.finished) > 0 && o.byteCount > o.config.MaxBytes) {
-		evicted := o.finished[max(0, slices.IndexFunc(o.finished, func(finished *write) bool { return finished.State != Withdrawn }))]
-		o.removeWrite(evicted, evicted.State != Withdrawn)
+		index := slices.IndexFunc(o.finished, func(finished *write) bool { return finished.State != Withdrawn })
+		if index < 0 {
+			if index = slices.IndexFunc(o.finished, o.isEvictable); index < 0 {
+				return
+			}
+		}
+		o.removeWrite(o.finished[index], o.finished[index].State != Withdrawn)
 	}
 }
 

@@ -43,6 +43,8 @@ func TestTracesMatchTheirCorpus(t *testing.T) {
 	for seed := range uint64(24) {
 		recorder.name = fmt.Sprint("model seed ", seed)
 		checkModelSeed(t, seed, seed%4 < 2)
+		recorder.name = fmt.Sprint("pipelined model seed ", seed)
+		checkPipelinedSeed(t, seed)
 	}
 	var corpus bytes.Buffer
 	for _, trace := range recorder.order {
@@ -191,4 +193,12 @@ var tracedTests = []func(*testing.T){
 	TestWritesWithoutAReceiptFollowEachOtherOnASuccessor,
 	TestMigratedUnconfirmedWriteGivesItsConfirmedPredecessorAReceipt,
 	TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt,
+	TestWritesOfOneKeyAreInFlightTogether,
+	TestBrokenChainIsSentAgainWithoutARead,
+	TestTimedOutChainDoesNotUndoAnotherClientsDeletion,
+	TestDeletionBehindACanceledPutAppliesOnce,
+	TestCanceledChainedWriteIsNotFailedWhileItCanApply,
+	TestNewWriteWaitsUntilAChainIsWholeAgain,
+	TestPendingWritesOfOneKeyShareARequest,
+	TestConditionalAndLargeWritesAreNotChained,
 }

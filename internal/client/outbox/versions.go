@@ -59,7 +59,11 @@ func (o *Outbox) recordVersion(key string, version uint64) {
 
 // isVersionFresh reports whether a write of key may be sent without another read.
 func (o *Outbox) isVersionFresh(key string) bool {
-	_, isFresh := o.versions.findWithMaxAge(key, o.now, min(o.config.MaxSentVersionAge, o.now-o.suspendedAt+time.Nanosecond))
+	maxAge := o.config.MaxSentVersionAge
+	if o.HasFormat2() {
+		maxAge = o.config.VersionLifetime
+	}
+	_, isFresh := o.versions.findWithMaxAge(key, o.now, min(maxAge, o.now-o.suspendedAt+time.Nanosecond))
 	return isFresh
 }
 

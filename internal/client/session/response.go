@@ -70,6 +70,11 @@ func ObserveHolders(response *protocol.WriteResponse, narrowsProofs bool) (obser
 		if result.Holder != nil {
 			observations = append(observations, response.Observe(index))
 		}
+		if result.Latest != nil {
+			latest := response.Observe(index)
+			latest.Index, latest.Entry = result.Latest.Index, result.Latest.Entry
+			observations = append(observations, latest)
+		}
 	}
 	if narrowsProofs {
 		proven, _ := response.Proof.Verify(response.Checkpoint.TreeHead) // VerifyWrite has accepted it

@@ -272,10 +272,13 @@ func (r *writer) sendWrites(id outbox.CallID, send *outbox.Request, finish func(
 func (r *writer) recordAnswer(call outbox.CallID, sent *operation, response *protocol.WriteResponse) {
 	answer := outbox.SendAnswered{Call: call, Replica: "server", Refusals: make([]error, len(response.Results))}
 	for index, result := range response.Results {
-		if holder := result.Holder; holder != nil {
-			sent.version = max(sent.version, holder.Entry.Write.Version)
-			answer.Holders = append(answer.Holders, r.newHolder(holder.Entry.Write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry))
-		} else {
+		for _, holder := range []*protocol.IndexedEntry{result.Holder, result.Latest} {
+			if holder != nil {
+				sent.version = max(sent.version, holder.Entry.Write.Version)
+				answer.Holders = append(answer.Holders, r.newHolder(holder.Entry.Write, response.Checkpoint.TreeHead, holder.Index, &holder.Entry))
+			}
+		}
+		if result.Refusal != nil {
 			answer.Refusals[index] = &result.Refusal.Error
 		}
 	}
@@ -311,6 +314,9 @@ func (w *world) checkWrites() {
 			continue
 		}
 		applied, previous := w.findMutation(write), w.lastMutation
+		if !write.Predecessor.IsZero() {
+			w.countEvent("write applied with a predecessor")
+		}
 		if w.lastMutation = applied; applied.writer == nil || applied.writer.client.branch != nil {
 			continue
 		}

@@ -152,6 +152,14 @@ func buildWriteReceipt(b *branch, checkpoint protocol.Checkpoint, request *proto
 		if offset := slices.IndexFunc(b.entries[:b.getOffset(checkpoint.Size-1)], isHolder); offset >= 0 {
 			result = protocol.WriteResult{Holder: &protocol.IndexedEntry{Index: b.getIndex(uint64(offset)), Entry: b.entries[offset]}}
 			indexes = append(indexes, result.Holder.Index)
+			for later := offset + 1; later < int(b.getOffset(checkpoint.Size-1)) && next.Write.Binding.HasFormat2() && *result.Holder.Entry.Write != next.Write; later++ {
+				if b.entries[later].Write != nil {
+					result.Latest = &protocol.IndexedEntry{Index: b.getIndex(uint64(later)), Entry: b.entries[later]}
+				}
+			}
+			if result.Latest != nil {
+				indexes = append(indexes, result.Latest.Index)
+			}
 		}
 		response.Results = append(response.Results, result)
 	}

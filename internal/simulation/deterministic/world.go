@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"math/bits"
 	"math/rand/v2"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -167,6 +168,9 @@ func newWorld(seed uint64, options Options) *world {
 	w := &world{options: options, random: rand.New(rand.NewPCG(seed, 0)), queue: map[uint64][]event{}, result: Result{EventCounts: map[string]int{}}}
 	w.plan = drawPlan(seed, cmp.Or(options.Workload, selectWorkload(seed)), w.random)
 	w.genesis = w.plan.newGenesis()
+	if bits.OnesCount64(seed)%2 == 1 { // Half of the seeds of each workload have entry format 2.
+		w.genesis.Log.Descriptor.WriteNonce = 1<<52 + 1
+	}
 	w.ledgerID, w.identity = w.genesis.ID(), protocol.NewLog(w.genesis.Log.Descriptor, signatureCache)
 	w.contract = contract.NewWithLimits(w.genesis, signatureCache, w.plan.contractLimits)
 	w.tracef("seed %d: %+v", seed, w.plan)

@@ -11,7 +11,7 @@ import { decode, encode } from "../src/protocol/codec.js";
 import { hashHex } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
 import { ReadRequest, type Receipt, WriteRequest } from "../src/protocol/receipt.js";
-import { hashEntry, UnsignedWrite, type Write } from "../src/protocol/write.js";
+import { FORMAT_2_NONCE_FLAG, hashEntry, hashWrite, UnsignedWrite, type Write } from "../src/protocol/write.js";
 import { StatusError } from "../src/routing/status-error.js";
 
 export const REGISTRATION_KEY = "_publishers/demo";
@@ -48,6 +48,8 @@ export class ModelProvider {
   generation = 0;
   /** Is false for the successors that earlier releases prepared. */
   hasNonces = false;
+  /** Gives every log entry format 2. */
+  hasFormat2 = false;
   /** Refuses a large value with status 424 until the faults end, instead of with 413. */
   hasLowDisks = false;
   /** Is added to the latency of each write request. */
@@ -76,7 +78,8 @@ export class ModelProvider {
   }
 
   get log(): Log {
-    const descriptor = { generation: this.generation, owner: ZERO_HASH, writeNonce: (this.hasNonces && this.generation) || undefined };
+    const writeNonce = this.hasFormat2 ? FORMAT_2_NONCE_FLAG + 1 + this.generation : (this.hasNonces && this.generation) || undefined;
+    const descriptor = { generation: this.generation, owner: ZERO_HASH, writeNonce };
     return Object.assign(Object.create(Log.prototype) as Log, {
       id: formatHex(this.generation, 32),
       descriptor,
@@ -129,6 +132,7 @@ export class ModelProvider {
     const isAuthorized = write.signer === this.log.descriptor.owner || write.registrationVersion === this.getVersion(REGISTRATION_KEY);
     if (write.version !== this.getVersion(write.key) + 1 || !isAuthorized) return;
     if (this.isFrozen || !this.log.acceptsBinding(write)) return;
+    if (write.predecessor && write.predecessor !== hashWrite(getElement(this.listRecords(write.key), -1))) return;
     this.onApply(write);
     this.records.set(write.key, [...this.listRecords(write.key), write]);
   }
@@ -213,9 +217,11 @@ export class ModelProvider {
     if (!this.drawFault("refusal", 6)) this.applyWrite(write);
     const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
     const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);
+    const latest = this.listRecords(write.key).at(-1);
+    const hasLatest = this.hasFormat2 && holder?.operationId !== write.operationId && (latest?.version ?? 0) > write.version;
     return !holder || isForbidden || this.drawFault("refusal", 3)
       ? { refusal: { status: 403, message: "" } }
-      : { holder: { index: 1, entry: createEntry(holder) } };
+      : { holder: { index: 1, entry: createEntry(holder) }, latest: hasLatest ? { index: 1, entry: createEntry(latest) } : undefined };
   }
 }
 

@@ -432,10 +432,10 @@ class Model {
 }
 
 /** With `hasNonces`, every seed has successors, each with a write nonce. */
-async function checkSeeds(hasNonces: boolean, checkBeforeBackups?: (model: Model) => void): Promise<void> {
+async function checkSeeds(hasNonces: boolean, checkBeforeBackups?: (model: Model) => void, hasFormat2 = false): Promise<void> {
   for (let seed = 0; seed < 1.2 * SEED_COUNT; seed++) {
     const model = new Model(seed);
-    model.provider.hasNonces = hasNonces;
+    Object.assign(model.provider, { hasNonces, hasFormat2 });
     model.provider.keepsConfirmedWrites = hasNonces && seed % 4 < 2;
     if (hasNonces) model.provider.faults.push("successor");
     const backups: MemoryStore[] = [];
@@ -463,6 +463,8 @@ async function checkSeeds(hasNonces: boolean, checkBeforeBackups?: (model: Model
 test("the outbox matches its model under seeded faults", (context) => runInVirtualTime(context, () => checkSeeds(false)));
 
 test("the outbox matches its model with write nonces", (context) => runInVirtualTime(context, () => checkSeeds(true)));
+
+test("the outbox matches its model with chained writes", (context) => runInVirtualTime(context, () => checkSeeds(true, undefined, true)));
 
 test("the outbox matches its model on low disks", (context) =>
   runInVirtualTime(context, async () => {
@@ -736,9 +738,10 @@ test("a revoked publisher cancels its write", (context) =>
     assert.equal((await tab.publisher.cancelWrite({ scope: tab.scope, policy: "require", isWrite: true }, write)).state, "failed");
   }));
 
-/** Deletes one key at a rate that the provider takes, except for 15 s. The last calls must all succeed. */
-async function checkRecoveryFromBacklog(hasDefaultTimeout: boolean): Promise<void> {
+/** Deletes one key at a rate that the provider takes, except for 15 s. The last calls must all succeed, and in entry format 2 every call. */
+async function checkRecoveryFromBacklog(hasDefaultTimeout: boolean, hasFormat2 = false): Promise<void> {
   const { provider, tab, key } = openHealthyModel();
+  provider.hasFormat2 = hasFormat2;
   const mutation = { key, value: undefined, expectedVersion: undefined };
   const results: Promise<boolean>[] = [];
   for (const startedAt = Date.now(); Date.now() - startedAt < 80_000;) {
@@ -749,10 +752,13 @@ async function checkRecoveryFromBacklog(hasDefaultTimeout: boolean): Promise<voi
     );
     await sleep(results.length % 4 === 0 ? 500 : 100);
   }
-  assert.equal((await Promise.all(results)).slice(-30).filter(Boolean).length, 30);
+  const checked = (await Promise.all(results)).slice(hasFormat2 ? 0 : -30);
+  assert.equal(checked.filter(Boolean).length, checked.length);
 }
 
 test("the backlog of a key ends with its cause", (context) => runInVirtualTime(context, () => checkRecoveryFromBacklog(true)));
+
+test("chained writes of a slow key form no backlog", (context) => runInVirtualTime(context, () => checkRecoveryFromBacklog(false, true)));
 
 test("the backlog of a key ends with its cause if the calls have signals", (context) =>
   runInVirtualTime(context, () => expectFailure(() => checkRecoveryFromBacklog(false))));

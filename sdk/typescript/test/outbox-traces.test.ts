@@ -94,6 +94,7 @@ function parseWrite(write: GoStruct): Write {
     version: write.getNumber("version"),
     tombstone: write.hasField("tombstone"),
     binding: parseBinding(write),
+    ...(write.hasField("predecessor") && { predecessor: write.getText("predecessor", 32) }),
     valueHash: write.getText("valueHash", 32),
     registrationVersion: write.getNumber("registrationVersion"),
     operationId: write.getText("operationId", 16),
@@ -105,7 +106,8 @@ function parseWrite(write: GoStruct): Write {
 /** Omits the operation number, which only the Go SDK stores. */
 function parseRecord(record: GoStruct): WriteRecord {
   const findReceipt = (name: string) => (record.hasField(name) ? parseReceipt(record.getStruct(name)) : undefined);
-  const range = record.getStruct("copyVersions");
+  const findRange = (name: string, range = record.getStruct(name)) =>
+    record.hasField(name) ? ([range.getNumber("first"), range.getNumber("last")] as const) : undefined;
   return {
     sequence: record.getNumber("sequence"),
     write: parseWrite(record.getStruct("write")),
@@ -114,14 +116,15 @@ function parseRecord(record: GoStruct): WriteRecord {
     knownVersion: record.getNumber("knownVersion"),
     receipt: findReceipt("receipt"),
     previousReceipt: findReceipt("previousReceipt"),
-    copyVersions: record.hasField("copyVersions") ? [range.getNumber("first"), range.getNumber("last")] : undefined,
+    copyVersions: findRange("copyVersions"),
+    chainedVersions: findRange("chainedVersions"),
     ...Object.fromEntries(FLAGS.map((flag) => [flag, record.hasField(flag)])),
   };
 }
 
 /** Returns the fields that {@link parseRecord} returns. */
 function describeRecord(record: WriteRecord): WriteRecord {
-  const { sequence, write, valueByteCount, state, knownVersion, receipt, previousReceipt, copyVersions } = record;
+  const { sequence, write, valueByteCount, state, knownVersion, receipt, previousReceipt, copyVersions, chainedVersions } = record;
   return {
     sequence,
     write,
@@ -131,6 +134,7 @@ function describeRecord(record: WriteRecord): WriteRecord {
     receipt,
     previousReceipt,
     copyVersions,
+    chainedVersions,
     ...Object.fromEntries(FLAGS.map((flag) => [flag, !!record[flag]])),
   };
 }
@@ -208,6 +212,8 @@ class TraceDriver {
       versionLifetimeMs: config.getNumber("versionLifetime"),
       maxSentVersionAgeMs: config.getNumber("maxSentVersionAge"),
       maxRequestWrites: config.getNumber("maxRequestWrites"),
+      maxChainWrites: config.getNumber("maxChainWrites"),
+      maxChainedValueBytes: config.getNumber("maxChainedValueBytes"),
       maxSearchedVersions: config.getNumber("maxSearchedVersions"),
       minSplitBytes: config.getNumber("minSplitBytes"),
       maxRefusals: config.getNumber("maxRefusals"),

@@ -59,6 +59,7 @@ export const OutboxEntry = versioned(
         isCanceled: flag,
         isRepeated: flag,
         copyVersions: StoredRange,
+        chainedVersions: StoredRange,
       }),
     ),
   }),

@@ -94,10 +94,12 @@ export class OutboxStore {
       maxByteCount: maxOutboxBytes,
       maxFinishedWrites: 256,
       maxArchivedWrites: MAX_OUTCOMES,
-      maxKnownVersions: 4096,
+      maxKnownVersions: 1 << 16,
       versionLifetimeMs: 600_000,
       maxSentVersionAgeMs: 5000,
       maxRequestWrites: 1, // Keys are resent concurrently instead, so that a request which hangs delays no other key.
+      maxChainWrites: 256,
+      maxChainedValueBytes: 32 << 10,
       maxSearchedVersions: 17,
       minSplitBytes: 0,
       maxRefusals: 3,

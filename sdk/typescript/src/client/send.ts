@@ -12,9 +12,10 @@ import { getPendingPrefix, VALUE_PREFIX } from "./outbox-entry.js";
 import type { OutboxEvent, OutboxStore } from "./outbox-store.js";
 import { detachCall, type OutboxCall } from "./outbox/call.js";
 import { finishValueFetch } from "./outbox/cancel.js";
+import { isOwnHolder } from "./outbox/history.js";
 import type { Outbox } from "./outbox/outbox.js";
 import { signIfPossible } from "./outbox/queue.js";
-import { isSameWrite, isUnresolved } from "./outbox/record.js";
+import { isUnresolved } from "./outbox/record.js";
 import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
 import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
 import { completeSharedWrite } from "./outbox/table.js";
@@ -141,7 +142,9 @@ export class Sender {
 
   #logIfOwn(session: Session, write: Write | undefined, head: WriteReceipt["head"]): void {
     const own = write && this.outbox.storedRecords.get(write.operationId);
-    if (own && isUnresolved(own) && isSameWrite(own.write, write)) logOperation(session, { ...write, isWrite: true, head });
+    const sentWrite = write && this.outbox.core.writesById.get(write.operationId)?.sentWrite;
+    if (own && isUnresolved(own) && isOwnHolder({ ...own, sentWrite }, write, false))
+      logOperation(session, { ...write, isWrite: true, head });
   }
 
   /** A retry reuses the signed write, so it is applied at most once. Any tab may withdraw the write, so each attempt first checks the store. */
@@ -175,10 +178,10 @@ export class Sender {
             .flatMap(({ holder }) => (holder ? { checkpoint, ...holder, proof, key: write.key, state: undefined, read: undefined } : [])),
         onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.holder?.entry.write, checkpoint),
         onStored: ({ checkpoint, results }, log, hasConfirmation) => {
-          const { holder, refusal } = getElement(results, 0);
-          const holders = holder?.entry.write
-            ? [{ write: holder.entry.write, receipt: buildReceipt(log, checkpoint, holder.index, holder.entry) }]
-            : [];
+          const { holder, latest, refusal } = getElement(results, 0);
+          const holders = [holder, latest].flatMap((held) =>
+            held?.entry.write ? { write: held.entry.write, receipt: buildReceipt(log, checkpoint, held.index, held.entry) } : [],
+          );
           const refusals = [refusal && new StatusError(refusal.status, "server", refusal.message)];
           return this.commitEvent(scope, (outbox) =>
             recordSendAnswer(outbox, coreCall, { holders, refusals, isConfirmed: hasConfirmation }),

@@ -3,10 +3,11 @@ import { type Hex, ZERO_HASH } from "../../protocol/bytes.js";
 import { describeError } from "../../protocol/check.js";
 import type { Write } from "../../protocol/write.js";
 import { UnknownOutcomeError } from "../results.js";
+import { canExtendChain, countInFlight, moveWritesUp } from "./chain.js";
 import { createConditionError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
-import { acceptsWrite, changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
-import { computeCost, getStatus, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
+import { changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
+import { computeCost, getStatus, mayApply, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
 import { insertWrite } from "./table.js";
 import { findRegistration, isRecent } from "./versions.js";
@@ -96,14 +97,20 @@ export function listOpenTasks(call: OutboxCall): Task[] {
   return call.tasks.filter((task) => !task.result);
 }
 
-/** Reports whether `task` is the next to be signed for its key. */
-export function isNext(task: Task): boolean {
-  return task.keyQueue.waitingTasks[0] === task && acceptsWrite(task.keyQueue);
+/** Reports whether `task` is the next to be signed for its key. It waits for the end of an earlier call, unless it can be sent at once. */
+export function isNext(outbox: Outbox, task: Task): boolean {
+  const { keyQueue: queue, expectedVersion, value } = task;
+  const count = queue.pendingWrites.length;
+  return (
+    queue.waitingTasks[0] === task &&
+    (!queue.pendingWrites.at(-1)?.waitingTask ||
+      (expectedVersion === undefined && canExtendChain(outbox, queue, count, value?.length ?? 0) && countInFlight(queue) === count))
+  );
 }
 
 /** Returns the task's write if that is the next to be sent, for the first time with its signature. */
 export function findUnsent({ ownWrite, keyQueue }: Task): OwnWrite | undefined {
-  return ownWrite?.isQueued && ownWrite === keyQueue.pendingWrites[0] ? ownWrite : undefined;
+  return ownWrite && !mayApply(ownWrite) && ownWrite === keyQueue.pendingWrites[0] ? ownWrite : undefined;
 }
 
 /** Reports whether the next task of a key can be neither signed nor refused without a read. */
@@ -120,13 +127,13 @@ export function advanceTask(outbox: Outbox, task: Task, remainingMs: number): vo
   const { keyQueue: queue, expectedVersion } = task;
   const unsent = findUnsent(task);
   const isConditional = expectedVersion !== undefined;
-  if (unsent && !isConditional && unsent.write.version <= queue.version) reopenWrite(outbox, unsent, queue.version);
+  if (unsent && !isConditional && unsent.write.version <= queue.version) moveWritesUp(outbox, queue);
   else if (unsent && isConditional && expectedVersion < queue.version)
     stopWrite(outbox, unsent, createConditionError(queue, expectedVersion));
   else if (isBacklogged(outbox, task, remainingMs)) {
     const message = `key ${JSON.stringify(task.key)} was not written, because its earlier writes used most of the timeout`;
     failTask(outbox, task, new TallyrodError("unavailable", message));
-  } else if (isNext(task) && !needsRead(outbox, task)) {
+  } else if (isNext(outbox, task) && !needsRead(outbox, task)) {
     if (meetsCondition(task)) createWrite(outbox, task);
     // Any other condition holds only if a pending write does not apply.
     else if (isConditional && (expectedVersion < queue.version || expectedVersion > getBaseVersion(queue)))

@@ -8,7 +8,7 @@ import { type CallResult, type OutboxCall, submitMutation } from "./call.js";
 import { createNotFoundError, createWithdrawalError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { stopWrite } from "./queue.js";
-import { getStatus, isActive, type OwnWrite } from "./record.js";
+import { getStatus, isActive, mayApply, type OwnWrite } from "./record.js";
 import { finishRequest } from "./response.js";
 
 /** Starts `call`, which has a `replacementId`, to keep the write with `operationId` from ever applying. */
@@ -26,7 +26,7 @@ export function findCanceled(outbox: Outbox, { canceledWrite, error }: OutboxCal
 /** Takes the `records` by key that an inspection has found. */
 export function continueCancellation(outbox: Outbox, call: OutboxCall, records: Map<string, Write>): void {
   const canceled = findCanceled(outbox, call);
-  if (!canceled || canceled.isQueued) return;
+  if (!canceled || !mayApply(canceled)) return;
   const { key, version } = canceled.write;
   const record = records.get(key);
   const keyVersion = record?.version ?? 0;
@@ -35,7 +35,7 @@ export function continueCancellation(outbox: Outbox, call: OutboxCall, records: 
   else if (!outbox.signerKey || !(outbox.isOwner || getRegistrationKey(key)))
     call.error = new TallyrodError("unauthorized", "the client has no signer for that key");
   else if (record?.tombstone === false) call.copiedRecord = record;
-  else submitMutation(outbox, call, { operationId: call.replacementId ?? "", key, valueHash: ZERO_HASH, expectedVersion: version - 1 });
+  else submitMutation(outbox, call, { operationId: call.replacementId ?? "", key, valueHash: ZERO_HASH, expectedVersion: keyVersion });
 }
 
 /** Ends a request of kind "fetch_value". */

@@ -1,14 +1,15 @@
-import type { Write } from "../../protocol/write.js";
+import { hasFormat2, type Write } from "../../protocol/write.js";
 import type { WriteReceipt, WriteState } from "../results.js";
 import { completeWrite } from "./call.js";
+import { breakChains, isChainedVersion } from "./chain.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { confirmWrite } from "./progress.js";
 import { dequeueWrite, type KeyQueue, listUnresolved, reopenWrite, stopWrite } from "./queue.js";
-import { isActive, isSameReceipt, isSameWrite, isUnresolved, type OwnWrite, removeCopyVersions, type WriteRecord } from "./record.js";
+import { isActive, isSameReceipt, isSameWrite, isUnresolved, type OwnWrite, removeVersions } from "./record.js";
 import { isForEarlierLog, mayHaveMovedDown, recordPredecessors } from "./successor.js";
 import { setState } from "./table.js";
-import { recordVersion } from "./versions.js";
+import { isVersionFresh, recordVersion } from "./versions.js";
 
 /** The write that has a version of a key in a signed log, and the entry that shows it. */
 export interface Holder {
@@ -45,10 +46,11 @@ export function canRetry({ waitingTask, hasMissingHolder }: OwnWrite): boolean {
 }
 
 /** Also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid. */
-export function isOwnHolder({ write }: WriteRecord, holder: Write, isConfirmed: boolean): boolean {
+export function isOwnHolder(own: OwnWrite, holder: Write, isConfirmed: boolean): boolean {
+  const { write, sentWrite = write } = own;
   return isConfirmed
     ? write.key === holder.key && write.signer === holder.signer && write.valueHash === holder.valueHash
-    : isSameWrite(write, holder);
+    : isSameWrite(write, holder) || (isChainedVersion(own, holder.version) && isSameWrite(sentWrite, holder));
 }
 
 /** Takes the client's own holders first, so that no conflict stops a write that has applied with another version. */
@@ -57,7 +59,10 @@ export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHisto
   if (!history.isConfirmed) return;
   for (const version of history.searchedVersions)
     if (isMissing(history, version)) recordMissingVersion(outbox, queue, version, history.isExhaustive);
-  for (const { write } of history.holders) recordTakenVersion(outbox, queue, write.version);
+  for (const { write } of history.holders) {
+    breakChains(outbox, queue, write.version);
+    recordTakenVersion(outbox, queue, write.version);
+  }
   for (const stopped of queue.stoppedWrites) searchCopyVersions(outbox, stopped, history);
 }
 
@@ -65,16 +70,22 @@ export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHisto
 function recordHolder(outbox: Outbox, queue: KeyQueue, { write, receipt }: Holder, isConfirmed: boolean): void {
   const own = outbox.writesById.get(write.operationId);
   if (!own || !isOwnHolder(own, write, isConfirmed)) {
+    // The response also has the key's latest entry.
+    if (isConfirmed && hasFormat2(outbox.logBinding)) return recordVersion(outbox, queue.key, write.version);
     outbox.keyVersions.removeVersion(queue.key);
     queue.isVersionRecent = false;
   } else if (isUnresolved(own)) {
     own.write = write;
     if (isConfirmed && isForEarlierLog(outbox, own)) recordPredecessors(outbox, queue, own, receipt);
     recordReceipt(outbox, queue, own, "receipted", receipt, isConfirmed);
-    recordVersion(outbox, queue.key, write.version);
+    queue.version = Math.max(queue.version, write.version);
+    // An earlier client of the store may have had the receipts of chained writes above a loaded one.
+    if (!own.isLoaded || !hasFormat2(outbox.logBinding) || isVersionFresh(outbox, queue.key))
+      recordVersion(outbox, queue.key, queue.version);
+    else outbox.keyVersions.addVersion(queue.key, queue.version, -Infinity); // It is only a lower bound.
   } else if (isConfirmed) {
     if (isSameReceipt(own.receipt, receipt)) confirmWrite(outbox, own);
-    followWrite(queue, own, write.version, true);
+    followWrite(outbox, queue, own, write.version, true);
   }
 }
 
@@ -88,32 +99,38 @@ export function recordReceipt(
   isConfirmed: boolean,
 ): void {
   // A later write has moved down to the version of a stopped one, and only a confirmed log may move it up again.
-  if (isConfirmed || isActive(own)) followWrite(queue, own, own.write.version, isConfirmed);
+  if (isConfirmed || isActive(own)) followWrite(outbox, queue, own, own.write.version, isConfirmed);
   dequeueWrite(queue, own);
   outbox.finishedWrites.delete(own);
   if (!isConfirmed) outbox.unconfirmedWrites.add(own);
   own.receipt = receipt;
   own.isConfirmed = isConfirmed;
-  own.previousReceipt = own.copyVersions = undefined;
+  own.previousReceipt = own.copyVersions = own.chainedVersions = undefined;
   own.isQueued = own.isStopped = own.mayBeRetried = own.hasMissingHolder = false;
   setState(outbox, own, state);
   if (!own.runningSend) completeWrite(outbox, own); // Otherwise its call first waits for the confirmation.
 }
 
-/** Lets the writes after `own` replace it. The store needs no change, because a load infers that from their versions. */
-function followWrite(queue: KeyQueue, own: OwnWrite, version: number, isConfirmed: boolean): void {
+/** Lets the writes after `own` replace it. A load infers that from the versions of the pending ones, so the store needs no change for those. */
+function followWrite(outbox: Outbox, queue: KeyQueue, own: OwnWrite, version: number, isConfirmed: boolean): void {
   for (const later of listUnresolved(queue)) {
     if (later.sequence <= own.sequence) continue;
+    if (later.isStopped && later.chainedVersions) outbox.dirtyWrites.add(later);
+    later.chainedVersions = removeVersions(later.chainedVersions, version);
     later.knownVersion = Math.max(later.knownVersion, version);
-    if (isConfirmed) removeCopyVersions(later, version);
+    if (isConfirmed) later.copyVersions = removeVersions(later.copyVersions, version);
   }
 }
 
 /** Takes the fact that an unknown write holds `version`. That may be any write which was sent with it. */
 function recordMissingVersion(outbox: Outbox, queue: KeyQueue, version: number, includesPending = false): void {
-  for (const own of listUnresolved(queue))
-    if ((own.write.version === version || mayHaveMovedDown(outbox, own, version)) && !own.isQueued && (includesPending || own.isStopped))
-      own.isQueued = own.hasMissingHolder = true;
+  for (const own of listUnresolved(queue)) {
+    const mayHold =
+      isChainedVersion(own, version) || (!own.isQueued && (own.write.version === version || mayHaveMovedDown(outbox, own, version)));
+    if (!mayHold || !(includesPending || own.isStopped)) continue;
+    own.isQueued = own.hasMissingHolder = true;
+    own.chainedVersions = undefined;
+  }
   if (includesPending) recordTakenVersion(outbox, queue, version);
 }
 
@@ -129,7 +146,7 @@ export function recordTakenVersion(outbox: Outbox, queue: KeyQueue, version: num
       own.isQueued = true;
       own.problem = createConflictError(taken);
     }
-    if (own.isStopped) continue;
+    if (own.isStopped || own.chainedVersions) continue;
     if (own.hasMissingHolder) stopWrite(outbox, own, own.problem ?? new Error("the write is superseded"));
     else if (version <= own.knownVersion || version > own.write.version) continue;
     // An earlier release has sent it, or a previous log held it.
@@ -147,7 +164,7 @@ export function searchCopyVersions(outbox: Outbox, stopped: OwnWrite, history: K
     const [version] = stopped.copyVersions;
     if (isMissing(history, version)) stopped.hasMissingHolder = true;
     else if (!hasHolder(history, version)) return;
-    removeCopyVersions(stopped, version);
+    stopped.copyVersions = removeVersions(stopped.copyVersions, version);
     outbox.dirtyWrites.add(stopped);
   }
 }

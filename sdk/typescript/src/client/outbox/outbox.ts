@@ -19,9 +19,12 @@ export interface Limits {
   maxKnownVersions: number;
   /** The age up to which a known version lets a write be signed and stored without a read. */
   versionLifetimeMs: number;
-  /** The age from which a call reads the version again before it sends that write. Pruning or a migration may have removed the entry that would prove a conflict. */
+  /** The age from which a call reads the version again before it sends a write of entry format 1. Pruning or a migration may have removed the entry that would prove a conflict. */
   maxSentVersionAgeMs: number;
   maxRequestWrites: number;
+  /** Bounds the writes of one key that are in flight. A value above `maxChainedValueBytes` is in flight alone. */
+  maxChainWrites: number;
+  maxChainedValueBytes: number;
   /** Bounds how many of a write's `copyVersions` one inspection searches. */
   maxSearchedVersions: number;
   /** The size below which a request is not split after a timeout or an outage. */
@@ -62,6 +65,8 @@ export interface Outbox extends OutboxConfig {
   writesById: Map<Hex, OwnWrite>;
   byteCount: number;
   nextSequence: number;
+  /** The latest `sendId` of a write. */
+  sentCount: number;
   /** The driver adds a call before its first event, and deletes it after its last. */
   runningCalls: Set<OutboxCall>;
   /** Says that a background call must be polled. The driver clears it. */
@@ -98,6 +103,7 @@ export function createOutbox(config: OutboxConfig): Outbox {
     writesById: new Map(),
     byteCount: 0,
     nextSequence: 0,
+    sentCount: 0,
     runningCalls: new Set(),
     isBackgroundWoken: false,
     queues: new Map(),

@@ -2,6 +2,7 @@ import type { WriteReceipt, WriteState } from "../results.js";
 import type { Outbox } from "./outbox.js";
 import { computeCost, type OwnWrite } from "./record.js";
 import { saveFields } from "./savepoint.js";
+import { hasWritesToRebind } from "./successor.js";
 import { recordAnswer } from "./response.js";
 import { releaseWrite, setState } from "./table.js";
 
@@ -54,7 +55,7 @@ export function removeSaved(outbox: Outbox, isRemovable: (receipt: WriteReceipt)
   outbox.listedWrites = outbox.listedWrites.filter((own) => {
     if (own.state !== "saved" || !own.receipt || !isRemovable(own.receipt)) return true;
     outbox.byteCount -= computeCost(own);
-    releaseWrite(outbox, own, archivesAll || !!own.isDetached);
+    releaseWrite(outbox, own, archivesAll || !!own.isDetached || hasWritesToRebind(outbox, own.write.key));
     return false;
   });
 }

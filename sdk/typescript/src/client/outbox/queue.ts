@@ -1,8 +1,9 @@
 import { hasCode } from "../../errors.js";
-import { completeWrite, detachWrite, type OutboxCall, type Task } from "./call.js";
+import { completeWrite, detachWrite, isNext, type OutboxCall, type Task } from "./call.js";
+import { findChainable } from "./chain.js";
 import { createConditionError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
-import { insertBySequence, isSigned, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
+import { insertBySequence, isSigned, mayApply, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
 import { evictFinished, removeWrite, setState } from "./table.js";
 
 /** When the next attempt may start, and the delay after that one. */
@@ -24,7 +25,7 @@ interface RetryState extends Backoff {
 /** The unresolved writes of one key. */
 export interface KeyQueue extends RetryState {
   key: string;
-  /** Both are ascending by sequence number. Only the first pending write is ever sent. */
+  /** Both are ascending by sequence number. Only the first pending write is sent without a predecessor. */
   pendingWrites: OwnWrite[];
   stoppedWrites: OwnWrite[];
   /** These follow the pending writes, and are not signed yet. */
@@ -99,17 +100,12 @@ export function inferKnownVersion(queue: KeyQueue, next: OwnWrite): number {
 
 /** Reports whether no call is sending the first pending write or waiting for it. */
 export function needsResend({ pendingWrites: [first], isBusy }: KeyQueue): boolean {
-  return first !== undefined && !first.waitingTask && !isBusy;
+  return first !== undefined && !first.waitingTask && !first.runningSend && !isBusy;
 }
 
 /** Reports whether only the holders of its `copyVersions` keep a stopped write from its outcome. */
 export function needsSearch(queue: KeyQueue): boolean {
-  return queue.stoppedWrites.some((stopped) => stopped.isQueued);
-}
-
-/** Reports whether another write may be signed. An earlier call may need a new version after a conflict, and must not overtake it then. */
-export function acceptsWrite(queue: KeyQueue): boolean {
-  return !queue.pendingWrites.at(-1)?.waitingTask;
+  return queue.stoppedWrites.some((stopped) => !mayApply(stopped));
 }
 
 /** Ends the sending of a pending write for good. */
@@ -139,8 +135,9 @@ export function settleQueues(outbox: Outbox): void {
     assignVersions(outbox, queue);
     for (const stopped of queue.stoppedWrites) settleStopped(outbox, queue, stopped);
     const [nextTask] = queue.waitingTasks;
-    for (const { waitingTask } of queue.pendingWrites) if (waitingTask) waitingTask.parentCall.isWoken = true;
-    if (nextTask && acceptsWrite(queue)) nextTask.parentCall.isWoken = true;
+    for (const woken of [queue.pendingWrites.find(({ waitingTask }) => waitingTask), findChainable(outbox, queue)])
+      if (woken?.waitingTask) woken.waitingTask.parentCall.isWoken = true;
+    if (nextTask && isNext(outbox, nextTask)) nextTask.parentCall.isWoken = true;
     outbox.isBackgroundWoken ||= needsResend(queue) || needsSearch(queue);
     if (listUnresolved(queue).length === 0 && !nextTask && !queue.isBusy) outbox.queues.delete(queue.key);
     outbox.unsettledQueues.delete(queue);
@@ -174,12 +171,12 @@ export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
 /** Gives a stopped write its outcome once no signature of it can apply, and none may have applied unnoticed. */
 function settleStopped(outbox: Outbox, queue: KeyQueue, stopped: OwnWrite): void {
   const { problem, waitingTask } = stopped;
-  if (stopped.isQueued && !stopped.copyVersions) {
+  if (!mayApply(stopped) && !stopped.copyVersions) {
     setState(outbox, stopped, stopped.hasMissingHolder ? "superseded" : "failed", problem);
     (stopped.hasMissingHolder ? detachWrite : completeWrite)(outbox, stopped, problem);
     stopped.isStopped = false;
     dequeueWrite(queue, stopped);
-  } else if (stopped.state !== "withdrawn" && (!stopped.isQueued || hasCode(problem, "withdrawn"))) {
+  } else if (stopped.state !== "withdrawn" && (mayApply(stopped) || hasCode(problem, "withdrawn"))) {
     stopped.isDetached = true;
     setState(outbox, stopped, "withdrawn", problem);
     abortSend(stopped);
@@ -202,5 +199,8 @@ export function canSign(outbox: Outbox, pending: OwnWrite): boolean {
 
 /** Signs `pending` if it lacks a signature that this outbox can make. */
 export function signIfPossible(outbox: Outbox, pending: OwnWrite): void {
-  if (!isSigned(pending) && canSign(outbox, pending)) pending.write = { ...pending.write, signature: outbox.getSignature(pending.write) };
+  if (isSigned(pending) || !canSign(outbox, pending)) return;
+  const unsigned = { ...pending.write };
+  delete unsigned.predecessor;
+  pending.write = { ...unsigned, signature: outbox.getSignature(unsigned) };
 }

@@ -25,6 +25,8 @@ export interface WriteRecord {
   previousReceipt?: WriteReceipt;
   /** The versions with which the original of a copied store may have sent the write, and whose holders are not known yet. */
   copyVersions?: VersionRange;
+  /** The versions with which the write was sent behind a predecessor, and whose holders are not known yet. */
+  chainedVersions?: VersionRange;
   /** No server can apply the present signature: this store never sent it, or it is proven invalid. */
   isQueued?: boolean;
   /** The write may be signed again with another version. */
@@ -65,6 +67,10 @@ export interface OwnWrite extends WriteRecord {
   unstoredValue?: Uint8Array;
   /** The running request that has the write. */
   runningSend?: OutboxRequest;
+  /** The signature of the latest send, the number of that send, and the number of the predecessor's send. */
+  sentWrite?: Write;
+  sendId?: number;
+  previousSendId?: number;
 }
 
 /** Returns the bytes that a write takes in the outbox. */
@@ -109,10 +115,15 @@ export function isSameReceipt(first: WriteReceipt | undefined, second: WriteRece
   );
 }
 
-/** Removes `version` and all lower ones from the `copyVersions` of `record`. */
-export function removeCopyVersions(record: WriteRecord, version: number): void {
-  const [first, last] = record.copyVersions ?? [0, 0];
-  record.copyVersions = version < last ? [Math.max(first, version + 1), last] : undefined;
+/** Reports whether a server may hold a valid signature of the write. */
+export function mayApply({ isQueued, chainedVersions }: WriteRecord): boolean {
+  return !isQueued || chainedVersions !== undefined;
+}
+
+/** Returns `range` without `version` and all lower ones. */
+export function removeVersions(range: VersionRange | undefined, version: number): VersionRange | undefined {
+  const [first, last] = range ?? [0, 0];
+  return version < last ? [Math.max(first, version + 1), last] : undefined;
 }
 
 /** Orders writes from the oldest. */

@@ -3,8 +3,18 @@ import type { Hex } from "../../protocol/bytes.js";
 import { getRegistrationKey, hasFormat2, MAX_VALUE_BYTES } from "../../protocol/write.js";
 import { advanceTask, detachCall, findUnsent, isNext, listOpenTasks, needsRead, type OutboxCall, type Task } from "./call.js";
 import { findCanceled } from "./cancel.js";
+import { countInFlight, findChainable, isAwaitedByAnother, prepareSend } from "./chain.js";
 import type { Outbox } from "./outbox.js";
-import { type Backoff, type KeyQueue, listUnresolved, needsResend, needsSearch, settleQueues, signIfPossible } from "./queue.js";
+import {
+  type Backoff,
+  changeQueue,
+  type KeyQueue,
+  listUnresolved,
+  needsResend,
+  needsSearch,
+  settleQueues,
+  signIfPossible,
+} from "./queue.js";
 import { compareSequences, computeCost, isSigned, type OwnWrite, type WriteRecord } from "./record.js";
 import type { SendAnswer } from "./response.js";
 import { isForEarlierLog } from "./successor.js";
@@ -106,8 +116,13 @@ function waitForRetries(outbox: Outbox, backoffs: Backoff[]): PollResult {
   return { wakeAt };
 }
 
-function startRequest(outbox: Outbox, call: OutboxCall, kind: OutboxRequest["kind"], fields: Partial<OutboxRequest>): PollResult {
-  const request = {
+function startRequest(
+  outbox: Outbox,
+  call: OutboxCall,
+  kind: OutboxRequest["kind"],
+  fields: Partial<OutboxRequest>,
+): { request: OutboxRequest } {
+  const request: OutboxRequest = {
     kind,
     keys: [],
     searches: [],
@@ -121,7 +136,6 @@ function startRequest(outbox: Outbox, call: OutboxCall, kind: OutboxRequest["kin
     ...fields,
   };
   for (const queue of request.busyQueues) queue.isBusy = true;
-  for (const sent of request.sentWrites) sent.runningSend = request;
   return { request: (call.runningRequest = request) };
 }
 
@@ -133,11 +147,15 @@ function listKeys(registered: { key: string }[], read: { key: string }[]): strin
 /** Requests the versions and registrations that `tasks` need, if any. */
 function startRead(outbox: Outbox, call: OutboxCall, tasks: Task[]): PollResult | undefined {
   const readers = tasks.filter((task) =>
-    findUnsent(task) ? !task.hasRead && !isVersionFresh(outbox, task.key) : isNext(task) && needsRead(outbox, task),
+    findUnsent(task) ? !task.hasRead && !isVersionFresh(outbox, task.key) : isNext(outbox, task) && needsRead(outbox, task),
   );
   if (readers.length === 0) return undefined;
-  const unregistered = readers.filter((task) => isNext(task) && findRegistration(outbox, task.key) === undefined);
-  return startRequest(outbox, call, "read", { keys: listKeys(unregistered, readers), isOptional: !readers.some(isNext), readers });
+  const unregistered = readers.filter((task) => isNext(outbox, task) && findRegistration(outbox, task.key) === undefined);
+  return startRequest(outbox, call, "read", {
+    keys: listKeys(unregistered, readers),
+    isOptional: !readers.some((task) => isNext(outbox, task)),
+    readers,
+  });
 }
 
 /**
@@ -146,20 +164,22 @@ function startRead(outbox: Outbox, call: OutboxCall, tasks: Task[]): PollResult 
  */
 function serveQueues(outbox: Outbox, call: OutboxCall, queues: KeyQueue[]): PollResult | undefined {
   const inspected: KeyQueue[] = [];
-  const sendable = new Map<KeyQueue, OwnWrite>();
+  const sendable = [] as KeyQueue[];
   for (const queue of queues) {
     const [first] = queue.pendingWrites;
-    if (!first || queue.isBusy || queue.retryAt > outbox.now || (first.waitingTask?.parentCall ?? call) !== call) continue;
+    const next = findChainable(outbox, queue);
+    if (next && !isAwaitedByAnother(next, call)) sendable.push(queue);
+    if (!first || first.runningSend || queue.isBusy || queue.retryAt > outbox.now || isAwaitedByAnother(first, call)) continue;
     signIfPossible(outbox, first);
     if (!isSigned(first) || isForEarlierLog(outbox, first)) {
       first.isRefused = true;
       first.problem = new Error(`a client with the signing key ${first.write.signer} must sign it again`);
     }
     if (first.isRefused) inspected.push(queue);
-    else sendable.set(queue, first);
+    else sendable.push(queue);
   }
   if (inspected.length > 0) return startInspection(outbox, call, inspected, inspected);
-  return sendable.size > 0 ? startSend(outbox, call, sendable) : undefined;
+  return sendable.length > 0 ? startSend(outbox, call, sendable) : undefined;
 }
 
 /** Reads the registrations first: a write that is absent after its registration has changed can never apply. */
@@ -171,6 +191,8 @@ function startInspection(outbox: Outbox, call: OutboxCall, queues: KeyQueue[], b
       const [first, last] = own.copyVersions ?? [1, 0];
       versions.add(own.write.version);
       for (let version = first; version <= last && version < first + outbox.maxSearchedVersions; version++) versions.add(version);
+      const [firstChained, lastChained] = own.chainedVersions ?? [1, 0];
+      for (let version = firstChained; version <= lastChained; version++) versions.add(version);
       if (own.previousReceipt) previousWrites.push({ ...own });
     }
     return { key: queue.key, searchedVersions: [...versions].sort((first, second) => first - second), previousWrites };
@@ -178,39 +200,37 @@ function startInspection(outbox: Outbox, call: OutboxCall, queues: KeyQueue[], b
   return startRequest(outbox, call, "inspect", { keys: listKeys(queues, queues), searches, busyQueues });
 }
 
-/**
- * Takes the first pending write of each queue while they fit in one request. The first always does. A signature
- * names no predecessor, so a second write of a key would apply after whichever write takes the version of the first.
- */
-function startSend(outbox: Outbox, call: OutboxCall, firstWrites: Map<KeyQueue, OwnWrite>): PollResult {
-  const sentWrites: OwnWrite[] = [];
-  const busyQueues: KeyQueue[] = [];
+/** Takes the pending writes of each queue that `call` may send, while they fit in one request. The first always does. */
+function startSend(outbox: Outbox, call: OutboxCall, queues: KeyQueue[]): PollResult {
+  const { request } = startRequest(outbox, call, "send", {});
+  const { sentWrites } = request;
   let [cost, maxCost, valueByteCount] = [0, Infinity, 0];
-  for (const [queue, next] of firstWrites) {
-    const queueMaxCost = Math.min(maxCost, queue.maxRequestBytes);
-    const isFull =
-      sentWrites.length === outbox.maxRequestWrites ||
-      cost + computeCost(next) > queueMaxCost ||
-      valueByteCount + next.valueByteCount > MAX_VALUE_BYTES;
-    if (isFull && sentWrites.length > 0) continue;
-    sentWrites.push(next);
-    busyQueues.push(queue);
-    cost += computeCost(next);
-    valueByteCount += next.valueByteCount;
-    maxCost = queueMaxCost;
+  for (const queue of queues) {
+    const start = countInFlight(queue);
+    for (
+      let index = start, next = queue.pendingWrites[start];
+      next && !isAwaitedByAnother(next, call);
+      next = findChainable(outbox, queue, ++index)
+    ) {
+      const queueMaxCost = Math.min(maxCost, queue.maxRequestBytes);
+      const isFull =
+        sentWrites.length === outbox.maxRequestWrites ||
+        cost + computeCost(next) > queueMaxCost ||
+        valueByteCount + next.valueByteCount > MAX_VALUE_BYTES;
+      if (isFull && sentWrites.length > 0) break;
+      prepareSend(outbox, changeQueue(outbox, queue.key), index);
+      next.runningSend = request;
+      sentWrites.push(next);
+      cost += computeCost(next);
+      valueByteCount += next.valueByteCount;
+      maxCost = queueMaxCost;
+      if (index === start) request.refusedBy.push(...queue.refusedBy);
+      if (index === 0) request.busyQueues.push(Object.assign(queue, { isBusy: true }));
+    }
   }
-  const sentRecords = sentWrites.sort(compareSequences).map((next) => {
-    if (next.isQueued) outbox.dirtyWrites.add(next);
-    next.isQueued = false;
-    return { ...next };
-  });
+  request.sentRecords = sentWrites.sort(compareSequences).map((next) => ({ ...next, write: next.sentWrite ?? next.write }));
   const firstId = sentWrites[0]?.write.operationId;
   if (firstId !== call.repeatedId) [call.repeatedId, call.firstRepeatAt] = [firstId, 0];
   else call.isOverdue = outbox.now - (call.firstRepeatAt ||= outbox.now) > (call.repeatTimeoutMs ?? Infinity);
-  return startRequest(outbox, call, "send", {
-    sentWrites,
-    sentRecords,
-    busyQueues,
-    refusedBy: busyQueues.flatMap((queue) => queue.refusedBy),
-  });
+  return { request };
 }

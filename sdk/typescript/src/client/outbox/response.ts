@@ -5,10 +5,21 @@ import { getHttpStatus, NO_SPACE_STATUS, TOO_LARGE_STATUS } from "../../routing/
 import { UnconfirmedError, type WriteReceipt } from "../results.js";
 import { completeWrite, detachCall, detachWrite, failTask, type OutboxCall } from "./call.js";
 import { continueCancellation } from "./cancel.js";
+import { clearChainedVersions, isAwaitedByAnother } from "./chain.js";
 import { createWithdrawalError } from "./errors.js";
 import { canRetry, type Holder, type KeyHistory, recordHistory, searchCopyVersions } from "./history.js";
 import type { Outbox } from "./outbox.js";
-import { assignVersions, canSign, changeQueue, type KeyQueue, postponeRetry, reopenWrite, resetRetries, stopWrite } from "./queue.js";
+import {
+  assignVersions,
+  canSign,
+  changeQueue,
+  type KeyQueue,
+  listUnresolved,
+  postponeRetry,
+  reopenWrite,
+  resetRetries,
+  stopWrite,
+} from "./queue.js";
 import { isActive, isSameWrite, isSigned, NO_SIGNATURE, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
 import { closeGap, hasStoppedWrites, isForEarlierLog, moveWritesDown, rebindWrite, recordSavedInPreviousLog } from "./successor.js";
@@ -42,7 +53,10 @@ function getRequest({ runningRequest }: OutboxCall): OutboxRequest {
 export function finishRequest(outbox: Outbox, call: OutboxCall): OutboxRequest {
   const request = getRequest(call);
   for (const { key } of request.busyQueues) changeQueue(outbox, key).isBusy = false;
-  for (const sent of request.sentWrites) sent.runningSend = undefined;
+  for (const sent of request.sentWrites) {
+    sent.runningSend = undefined;
+    changeQueue(outbox, sent.write.key);
+  }
   call.runningRequest = undefined;
   return request;
 }
@@ -51,7 +65,12 @@ export function finishRequest(outbox: Outbox, call: OutboxCall): OutboxRequest {
 export function recordSendAnswer(outbox: Outbox, call: OutboxCall, answer: SendAnswer): void {
   const send = getRequest(call);
   send.sendAnswer = answer;
-  if (send.logId === outbox.logId) recordAnswer(outbox, answer.holders, answer.isConfirmed);
+  // An unconfirmed holder must not end another call, which has its own confirmation policy.
+  const holders = answer.holders.filter(({ write }) => {
+    const own = outbox.writesById.get(write.operationId);
+    return answer.isConfirmed || !own || !isAwaitedByAnother(own, call);
+  });
+  if (send.logId === outbox.logId) recordAnswer(outbox, holders, answer.isConfirmed);
 }
 
 /** Takes each of `holders` by itself. */
@@ -60,7 +79,10 @@ export function recordAnswer(outbox: Outbox, holders: Holder[], isConfirmed: boo
     recordHistory(outbox, changeQueue(outbox, holder.write.key), { holders: [holder], searchedVersions: [], isConfirmed });
 }
 
-/** Reports whether `sent`, which has `index` in `send`, still waits for the outcome of the signature that was sent. */
+/**
+ * Reports whether `sent`, which has `index` in `send`, still waits for the outcome of the signature that was sent.
+ * The failure of a chained signature may be that of its predecessor, so it does not count against the write.
+ */
 function isUnanswered(send: OutboxRequest, sent: OwnWrite, index: number): boolean {
   return isActive(sent) && isSameWrite(sent.write, getElement(send.sentRecords, index).write);
 }
@@ -113,7 +135,12 @@ function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean 
   const [isTooLarge, lacksSpace] = [getHttpStatus(error) === TOO_LARGE_STATUS, getHttpStatus(error) === NO_SPACE_STATUS];
   const [cost, isSingle] = [sumCosts(send.sentWrites), send.sentWrites.length === 1];
   for (const [index, sent] of send.sentWrites.entries()) {
-    if (!isUnanswered(send, sent, index)) continue;
+    if (!isUnanswered(send, sent, index)) {
+      if (isActive(sent) && sent.previousSendId) sent.problem = error;
+      // The response to another request has shown it.
+      else if (sent.state === "saved" || (sent.state === "receipted" && sent.isConfirmed)) completeWrite(outbox, sent);
+      continue;
+    }
     const queue = changeQueue(outbox, sent.write.key);
     sent.isRefused = lacksSpace || (isTooLarge && isSingle);
     sent.problem = error;
@@ -167,8 +194,12 @@ export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], 
 }
 
 /** Reports whether the registration of a write has changed before its version was taken. */
-function isRevoked(found: Inspection, { write }: OwnWrite): boolean {
-  return found.version < write.version && write.registrationVersion > 0 && found.registrationVersion > write.registrationVersion;
+function isRevoked(found: Inspection, own: OwnWrite): boolean {
+  return found.version < own.write.version && hasLaterRegistration(found, own);
+}
+
+function hasLaterRegistration(found: Inspection, { write }: OwnWrite): boolean {
+  return write.registrationVersion > 0 && found.registrationVersion > write.registrationVersion;
 }
 
 function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: boolean, found: Inspection): void {
@@ -185,6 +216,9 @@ function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: bool
   }
   recordHistory(outbox, queue, found);
   recordVersion(outbox, queue.key, found.version);
+  for (const own of listUnresolved(queue))
+    if (found.version < (own.chainedVersions?.[0] ?? 0) && (hasLaterRegistration(found, own) || isForEarlierLog(outbox, own)))
+      clearChainedVersions(outbox, own);
   if (refused?.isRefused) examineRefusal(outbox, queue, refused, found);
   assignVersions(outbox, queue); // It may stop further writes, which this inspection can decide.
   for (const stopped of queue.stoppedWrites) {

@@ -15,7 +15,7 @@ import {
   resetRetries,
   stopWrite,
 } from "./queue.js";
-import { isActive, isSameReceipt, type OwnWrite } from "./record.js";
+import { isActive, mayApply, isSameReceipt, type OwnWrite } from "./record.js";
 import { saveFields } from "./savepoint.js";
 import { removeWrite, setState } from "./table.js";
 import { VersionCache } from "./versions.js";
@@ -57,6 +57,8 @@ export function moveWrites(
         own.isDetached = !own.waitingTask;
         setState(outbox, own, "pending");
         enqueueWrite(changeQueue(outbox, write.key), own);
+        // Its queue may have been empty while it waited for a confirmation.
+        if (own.waitingTask) own.waitingTask.keyQueue = changeQueue(outbox, write.key);
         keysWithLostWrites.add(write.key);
       }
     }
@@ -151,7 +153,13 @@ export function mayHaveMovedDown(outbox: Outbox, own: OwnWrite, version: number)
 /** Withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end. */
 export function closeGap(outbox: Outbox, queue: KeyQueue): void {
   for (const pending of queue.pendingWrites) {
-    pending.knownVersion = Math.min(pending.knownVersion, queue.version);
-    if (!pending.isQueued) stopWrite(outbox, pending, createWithdrawalError(pending.write, `cannot follow version ${queue.version}`));
+    // A chained signature may follow any holder of the known version.
+    if (!pending.chainedVersions) pending.knownVersion = Math.min(pending.knownVersion, queue.version);
+    if (mayApply(pending)) stopWrite(outbox, pending, createWithdrawalError(pending.write, `cannot follow version ${queue.version}`));
   }
+}
+
+/** Reports whether {@link rebindWrite} may still need to recognize the record of `key` as the client's own. */
+export function hasWritesToRebind(outbox: Outbox, key: string): boolean {
+  return !!outbox.queues.get(key)?.pendingWrites.some((pending) => isForEarlierLog(outbox, pending));
 }

@@ -1,9 +1,20 @@
+import { hasFormat2 } from "../../protocol/write.js";
 import { UnconfirmedError, type WriteState } from "../results.js";
 import { completeWrite, detachWrite } from "./call.js";
+import { isEvictable } from "./chain.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, dequeueWrite, enqueueWrite, inferKnownVersion, type KeyQueue } from "./queue.js";
-import { computeCost, insertBySequence, isActive, isFinished, isUnresolved, type OwnWrite, type WriteRecord } from "./record.js";
+import {
+  computeCost,
+  insertBySequence,
+  isActive,
+  isFinished,
+  isUnresolved,
+  type OwnWrite,
+  removeVersions,
+  type WriteRecord,
+} from "./record.js";
 import { changeArchive, indexWrite, saveFields } from "./savepoint.js";
 
 /** Ends a call under "require" whose write another client of the store has sent. */
@@ -25,8 +36,11 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
     // The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
-    if (isActive(loaded)) loaded.knownVersion = Math.max(loaded.knownVersion, inferKnownVersion(queue, loaded));
-    if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(queue, loaded, receiptedVersion);
+    if (isActive(loaded)) {
+      loaded.knownVersion = Math.max(loaded.knownVersion, inferKnownVersion(queue, loaded));
+      loaded.chainedVersions = removeVersions(loaded.chainedVersions, loaded.knownVersion);
+    }
+    if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(outbox, queue, loaded, receiptedVersion);
     enqueueWrite(queue, loaded);
     if (loaded.waitingTask && !isActive(loaded)) completeSharedWrite(outbox, loaded);
   }
@@ -34,17 +48,20 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
 
 /**
  * Sets the versions with which the original of the store may have sent `loaded`. There, an unconditional write moves down if an earlier
- * one is canceled, and up behind each stopped one that applies. A call that was still running signs it with any later version.
+ * one is canceled, and up behind each stopped one that applies. A call that was still running signs it, and so moves the later ones, to any higher version.
  */
-function assumeCopiedStore(queue: KeyQueue, loaded: OwnWrite, receiptedVersion: number): void {
+function assumeCopiedStore(outbox: Outbox, queue: KeyQueue, loaded: OwnWrite, receiptedVersion: number): void {
   let first = loaded.write.version;
   let last = first;
   if (loaded.isUnconditional) {
     if (loaded.isQueued) first = Math.min(first, loaded.knownVersion + 1);
-    // A stopped write may have an unconfirmed receipt, which moves nothing yet.
-    if (loaded.state === "pending") last += Math.max(0, receiptedVersion - loaded.knownVersion);
+    // A stopped write may have an unconfirmed receipt, which moves nothing yet. It will move the first pending write, and so the later ones.
+    const knownVersion = Math.min(loaded.knownVersion, (queue.pendingWrites[0] ?? loaded).knownVersion);
+    if (loaded.state === "pending") last += Math.max(0, receiptedVersion - knownVersion);
     loaded.mayBeRetried ||= loaded.state === "pending" && !loaded.isDetached;
-    last = loaded.mayBeRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
+    const followsRetried =
+      loaded.state === "pending" && hasFormat2(outbox.logBinding) && queue.pendingWrites.some((earlier) => earlier.mayBeRetried);
+    last = loaded.mayBeRetried || followsRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
   }
   const [storedFirst, storedLast] = loaded.copyVersions ?? [first, last];
   loaded.copyVersions = [Math.min(first, storedFirst), Math.max(last, storedLast)];
@@ -102,7 +119,7 @@ export function releaseWrite(outbox: Outbox, released: OwnWrite, shouldArchive: 
 export function evictFinished(outbox: Outbox): void {
   while (outbox.finishedWrites.size > outbox.maxFinishedWrites || outbox.byteCount > outbox.maxByteCount) {
     const finished = [...outbox.finishedWrites];
-    const evicted = finished.find(({ state }) => state !== "withdrawn") ?? finished[0];
+    const evicted = finished.find(({ state }) => state !== "withdrawn") ?? finished.find((withdrawn) => isEvictable(outbox, withdrawn));
     if (!evicted) return;
     removeWrite(outbox, evicted, evicted.state !== "withdrawn");
   }

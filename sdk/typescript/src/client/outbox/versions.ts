@@ -1,4 +1,4 @@
-import { getRegistrationKey, type Write } from "../../protocol/write.js";
+import { getRegistrationKey, hasFormat2, type Write } from "../../protocol/write.js";
 import type { Outbox } from "./outbox.js";
 
 interface KnownVersion {
@@ -52,7 +52,8 @@ export function recordVersion(outbox: Outbox, key: string, version: number): voi
 /** Reports whether a write of `key` may be sent without another read. */
 export function isVersionFresh(outbox: Outbox, key: string): boolean {
   const { seenAt } = outbox.keyVersions.findVersion(key);
-  return seenAt >= outbox.keyVersions.suspendedAt && outbox.now - seenAt < outbox.maxSentVersionAgeMs;
+  const maxAgeMs = hasFormat2(outbox.logBinding) ? outbox.versionLifetimeMs : outbox.maxSentVersionAgeMs;
+  return seenAt >= outbox.keyVersions.suspendedAt && outbox.now - seenAt < maxAgeMs;
 }
 
 /** Returns the registration version with which the signer writes `key`, if that is known. */

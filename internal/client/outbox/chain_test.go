@@ -1,0 +1,152 @@
+package outbox_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+)
+
+// newChainHarness has a log of entry format 2, in which the client has written version 1 of "key".
+func newChainHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	h.config.Log.Binding.Nonce, h.prunedVersions = format2Nonce, map[string]uint64{}
+	h.restart()
+	h.expectError(h.put("key", "first").Err, nil)
+	return h
+}
+
+// runningSend is a request that has not reached the server yet.
+type runningSend struct {
+	call    outbox.CallID
+	request *outbox.Request
+}
+
+// startSends starts one call for each value, and requires that each sends its write without a read or a wait.
+func (h *harness) startSends(values ...string) (sends []runningSend) {
+	for _, value := range values {
+		call := h.submit(h.newPut("key", value))
+		request := h.poll(call).Request
+		h.expectEqual("the first request of "+value+" is a send", request != nil && request.Kind == outbox.Send, true)
+		sends = append(sends, runningSend{call, request})
+	}
+	return sends
+}
+
+func (h *harness) performSends(sends ...runningSend) {
+	for _, send := range sends {
+		h.performRequest(send.call, send.request)
+	}
+}
+
+func (h *harness) failSends(sends ...runningSend) {
+	h.isBlocked = true
+	h.performSends(sends...)
+	h.isBlocked = false
+}
+
+func (h *harness) expectSuccess(sends ...runningSend) {
+	for _, send := range sends {
+		h.expectError(h.finishCall(send.call)[0].Err, nil)
+	}
+}
+
+func TestWritesOfOneKeyAreInFlightTogether(t *testing.T) {
+	h := newChainHarness(t)
+	h.now += 9 * time.Minute
+	sends := h.startSends("a", "deleted", "b")
+	h.performSends(sends...)
+	h.expectSuccess(sends...)
+	h.expectEqual("values", h.listValues("key"), "[first a deleted b]")
+	h.expectEqual("request count", h.requestCount, 4)
+}
+
+func TestBrokenChainIsSentAgainWithoutARead(t *testing.T) {
+	h := newChainHarness(t)
+	for range 3 {
+		h.writeAsOtherClient("key", "other")
+	}
+	sends := h.startSends("a", "b")
+	h.performSends(sends...)
+	for index, send := range sends {
+		sends[index].request = h.poll(send.call).Request
+		h.expectEqual("version of a retry", sends[index].request.Writes[0].Write.Version, 5+index)
+	}
+	h.performSends(sends...)
+	h.expectSuccess(sends...)
+	h.replayReceived()
+	h.expectEqual("values", h.listValues("key"), "[first other other other a b]")
+}
+
+func TestTimedOutChainDoesNotUndoAnotherClientsDeletion(t *testing.T) {
+	h := newChainHarness(t)
+	h.failSends(h.startSends("a", "b", "c")...)
+	h.writeAsOtherClient("key", "deleted")
+	h.replayReceived()
+	h.resendFor(time.Minute)
+	h.expectEqual("values", h.listValues("key"), "[first deleted]")
+	h.expectEqual("states", h.listStates(), "[receipted failed failed failed]")
+}
+
+func TestDeletionBehindACanceledPutAppliesOnce(t *testing.T) {
+	for isReplayed, expected := range []string{"[first deleted]", "[first a deleted]"} {
+		h := newChainHarness(t)
+		sends := h.startSends("a", "deleted")
+		h.failSends(sends...)
+		if h.withdraw(sends[0].request.Writes[0].Write.OperationID); isReplayed == 1 {
+			h.replayReceived()
+		}
+		h.restart()
+		h.resendFor(time.Minute)
+		h.replayReceived()
+		h.expectEqual("values", h.listValues("key"), expected)
+	}
+}
+
+func TestCanceledChainedWriteIsNotFailedWhileItCanApply(t *testing.T) {
+	h := newChainHarness(t)
+	sends := h.startSends("a", "b")
+	h.failSends(sends...)
+	canceledID := sends[1].request.Writes[0].Write.OperationID
+	h.expectEqual("state", h.withdraw(canceledID).State, outbox.Withdrawn)
+	h.resendFor(time.Minute)
+	h.expectError(h.cancel(canceledID).Err, nil)
+	h.replayReceived()
+	h.expectEqual("values", h.listValues("key"), "[first a a]")
+}
+
+// Behind a request that the server will refuse, every later write would also take two round trips.
+func TestNewWriteWaitsUntilAChainIsWholeAgain(t *testing.T) {
+	h := newChainHarness(t)
+	sends := h.startSends("a", "b", "c")
+	h.performSends(sends[1])
+	later := h.submit(h.newPut("key", "d"))
+	h.expectEqual("the later call waits", h.poll(later).Request == nil, true)
+	h.expectEqual("the refused call waits", h.poll(sends[1].call).Request == nil, true)
+	h.performSends(sends[0], sends[2])
+	h.expectSuccess(append(sends, runningSend{call: later})...)
+	h.expectEqual("values", h.listValues("key"), "[first a b c d]")
+}
+
+func TestPendingWritesOfOneKeyShareARequest(t *testing.T) {
+	h := newChainHarness(t)
+	h.failSends(h.startSends("a", "b", "c")...)
+	h.requestCount = 0
+	h.resendFor(time.Minute)
+	h.expectEqual("values", h.listValues("key"), "[first a b c]")
+	h.expectEqual("request count", h.requestCount, 1)
+}
+
+func TestConditionalAndLargeWritesAreNotChained(t *testing.T) {
+	for _, isLarge := range []bool{false, true} {
+		h := newChainHarness(t)
+		h.startSends("a")
+		next := h.newPut("key", strings.Repeat("x", int(h.config.MaxChainedValueBytes)+1))
+		if !isLarge {
+			next = h.newPut("key", "b")
+			next.IsConditional, next.ExpectedVersion = true, 2
+		}
+		h.expectEqual("the call waits", h.poll(h.submit(next)).Request == nil, true)
+	}
+}

@@ -1,0 +1,46 @@
+# Pipelined writes
+
+**Decision.** A write behind a running one stays *queued*, and is sent with a second, *chained* signature. The store records only the range of versions that such signatures had.
+
+## Problem
+
+A signature of entry format 1 names no predecessor, so a second write in flight would apply after whichever write takes the version of the first. One key took 6 writes a second at a round trip of 150 ms.
+
+## Options
+
+The difficulty is a predecessor that stops: it is canceled, too large, or refused for lack of space. Nothing need ever take its version, so a deletion that is bound to it would wait without end.
+
+| Option | Result |
+| --- | --- |
+| The successors keep their signatures until that version has a holder, as [planned](outbox-core.md) | Blocks the deletion |
+| Withdraw the successors too, or never chain a deletion | Loses a revocation, or costs one round trip for each deletion of a busy key |
+| The chained signature replaces the stored one, and a *bypass* with the stopped write's version is sent beside it | Built. 91 of 4,000 model seeds failed, 6 of them on write order. Every rule had to ask which of the two signatures it meant, and the core compared record hashes to find the ancestors |
+| The queued signature stays the write, and the chained one is an early copy | Kept. 5 of the first 8,000 seeds failed, none on write order |
+
+A chained signature applies only if the client's earlier writes hold every version between the write's known version and its own. So any two signatures of a write exclude each other, however often it moves or is chained again, and the core never compares a hash.
+The first pending write is always sent with its plain signature, so moving down, retries, refusals and rebinding keep their rules. One rule is new: `ChainedVersions` is decided from its lowest version upwards, because another holder of a higher version excludes nothing below it.
+
+| Rule | Reason |
+| --- | --- |
+| A new write waits while any request of its chain has failed | Behind a request that will be refused it would be refused too, one round trip later, and so would every write after it. The key would stay at two round trips |
+| Each call sends its own write, and the server restores the order | A shared request would have one caller's deadline and confirmation policy. Writes without a caller do share one |
+| A refused chained signature is neither counted nor inspected | The cause may be its predecessor. It is sent once for each send of that one |
+| A conditional write is not chained | It could not move down. It can be a predecessor |
+| Neither is a value above 32 KiB | A server stages it only once the version before it is taken |
+
+It costs a second signature for each chained write.
+
+## What the model found
+
+| Failure | Cause |
+| --- | --- |
+| A write was signed with a version that the client's own write had | Receipts now arrive out of order. After a restart, the receipt of the older write passed for the current version |
+| A call never ended | A successor log made its write pending in a new queue; or another response resolved its write, and then its own request failed |
+| A write failed because of the client's own predecessor | That had left the outbox before the write was signed for the successor log |
+| A backup reported an applied write as failed | Its search omitted the move of the writes before it. This one needs no chain |
+
+## Wrong assumptions
+
+A conflict's response proved the holder of the submitted version, not the current record. It now has the key's latest entry too.
+
+A write signs its version, so the first write of a key whose version the client does not know still takes two round trips. A guess is not safe: a higher one lets a server keep the write, and a lower one has an unknown outcome if its holder is pruned.
