@@ -1,16 +1,10 @@
 package protocol
 
+import "cmp"
+
 // ActivationKey holds the record that activates entry format 2 in a log that started with format 1.
 // ValidateKey refuses it, so no write of format 1 has it.
 const ActivationKey = "\x00format"
-
-// ValidateRecordKey accepts the keys that a state can have: those of ValidateKey, and ActivationKey.
-func ValidateRecordKey(key string) error {
-	if key == ActivationKey {
-		return nil
-	}
-	return ValidateKey(key)
-}
 
 // NewActivation returns the unsigned write that activates entry format 2 in l, which ledgerID audits.
 // Its Binding is that of every later write.
@@ -65,5 +59,8 @@ func (l *Log) BeforeFormat2() *Log {
 
 // NeedsFormat2 reports whether e is invalid for a verifier that cannot decode entry format 2.
 func (e *Evidence) NeedsFormat2() bool {
-	return (e.InvalidEntry != nil && e.InvalidEntry.Activation != nil) || e.containsWrite(func(write *Write) bool { return write.Predecessor != Hash{} || write.IsForced })
+	if invalid := e.InvalidEntry; invalid != nil && cmp.Or(invalid.Activation, invalid.Policy, invalid.NextPolicy) != nil {
+		return true
+	}
+	return e.containsWrite(func(write *Write) bool { return write.Predecessor != Hash{} || write.IsForced || write.Policy != "" })
 }

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -24,6 +25,10 @@ type InvalidEntry struct {
 	// Activation proves the record at ActivationKey under that root, if the log has been upgraded to entry format 2. Against a write
 	// of format 2 in a log of format 1, Key proves the absence of that record instead, so verifiers of format 1 can decode the evidence.
 	Activation *StateProof `json:"activation,omitempty" sample:"-"`
+	// NextPolicy and Policy take the place of the other proofs against a write of format 2 that the owner policy does not allow.
+	// Policy proves the latest policy, if there is one, and NextPolicy the absence of the next.
+	Policy     *StateProof `json:"policy,omitempty" sample:"-"`
+	NextPolicy *StateProof `json:"next_policy,omitempty" sample:"-"`
 }
 
 // NewInvalidEntry returns the evidence against the encoded entry at index under proposal, without its proofs.
@@ -39,7 +44,7 @@ func (e *InvalidEntry) Code(c *wire.Codec) {
 	CodeEntryBytes(c, &e.Entry)
 	e.Proof.Code(c)
 	wire.Optional(c, &e.Key)
-	proofs, flags := []**StateProof{&e.Registration, &e.Activation}, 0
+	proofs, flags := []**StateProof{&e.Registration, &e.Activation, &e.Policy, &e.NextPolicy}, 0
 	for bit, proof := range proofs {
 		if *proof != nil {
 			flags |= 1 << bit
@@ -81,6 +86,9 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 	}
 	expectedRoot := previousRoot
 	if write := entry.Write; write != nil {
+		if e.NextPolicy != nil {
+			return e.findAuthorityViolation(log, write, previousRoot)
+		}
 		if log, err = e.verifyFormat(log, write, previousRoot); err != nil {
 			return "", err
 		}
@@ -92,10 +100,11 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		violation := log.VerifyWriteSignature(write)
-		if violation == nil {
-			violation = log.CheckWrite(write, e.Key.Record.GetVersion(), e.Key.Record.Hash(), registration)
+		violation := cmp.Or(log.VerifyWriteSignature(write), log.checkKeyAndPublisher(write, registration))
+		if violation == nil && !write.Binding.HasFormat2() { // A write of format 1 is valid only before the first owner policy.
+			violation = log.CheckOwnerAuthority(write)
 		}
+		violation = cmp.Or(violation, checkVersion(write, e.Key.Record.GetVersion(), e.Key.Record.Hash()))
 		if violation != nil {
 			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
 		}

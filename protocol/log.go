@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -71,7 +72,7 @@ func (d *LogDescriptor) Validate() error {
 	return nil
 }
 
-// Log signs and verifies the messages of one log. It is immutable and safe for concurrent use.
+// Log signs and verifies the messages of one log. It is safe for concurrent use.
 type Log struct {
 	LogDescriptor
 	ID          Hash
@@ -81,6 +82,10 @@ type Log struct {
 	Cache  *SignatureCache
 	// activationNonce replaces WriteNonce in the result of Activate.
 	activationNonce uint64
+	// policies ascend by sequence in the result of AtState.
+	policies []*OwnerPolicy
+	// learnedOwnerKeys is the set that LearnPolicy fills. Copies of a Log share it.
+	learnedOwnerKeys *sync.Map
 	// precedesFormat2 is set in the result of BeforeFormat2.
 	precedesFormat2 bool
 }
@@ -95,6 +100,8 @@ func NewLog(descriptor LogDescriptor, cache *SignatureCache) *Log {
 		DirectoryID:   HashBytes(Statement("directory", name, &descriptor.Owner)),
 		Origin:        descriptor.Directory + "/" + id.String(),
 		Cache:         cache,
+
+		learnedOwnerKeys: new(sync.Map),
 	}
 }
 

@@ -59,7 +59,7 @@ func (r *RecordClaim) Code(c *wire.Codec) {
 type MemberRecord struct {
 	Record      *Write
 	Endorsement *Endorsement
-	Value Bytes
+	Value       Bytes
 }
 
 // Code implements wire.Message.

@@ -27,17 +27,41 @@ type Transaction struct {
 	Retire *Retirement
 	// Confirmed is sent by an aggregator of a retired log.
 	Confirmed *ConfirmedCheckpoint
+	// Policy replaces the owner policy. Log is the ID of the latest log.
+	Policy *SignedPolicy
 
+	// Approvals sign the ApprovalStatement of a Configure or a Retire under an owner policy.
+	Approvals []Approval `sample:"-"`
 	Signature Signature
 }
 
+// approvalList is the last variant of a transaction. The approved Configure or Retire follows it.
+type approvalList []Approval
+
+// Code implements wire.Message.
+func (a *approvalList) Code(c *wire.Codec) {
+	if wire.List(c, (*[]Approval)(a), MaxRootKeys); len(*a) == 0 {
+		c.Failf("transaction has an empty list of approvals")
+	}
+}
+
 func (t *Transaction) codeSigned(c *wire.Codec) {
+	var approvals *approvalList
+	if len(t.Approvals) > 0 {
+		approvals = new(approvalList(t.Approvals))
+	}
 	c.Version(FormatVersion)
 	t.Ledger.Code(c)
 	t.Log.Code(c)
 	t.Sender.Code(c)
 	wire.Union(c, wire.Case(&t.Bundle), wire.Case(&t.DirectAttestation), wire.Case(&t.Commitment), wire.Case(&t.CrossCheck),
-		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Retire), wire.Case(&t.Confirmed))
+		wire.Case(&t.Report), wire.Case(&t.Evidence), wire.Case(&t.Configure), wire.Case(&t.Retire), wire.Case(&t.Confirmed),
+		wire.Case(&t.Policy), wire.Case(&approvals))
+	if approvals != nil {
+		if wire.Union(c, wire.Case(&t.Configure), wire.Case(&t.Retire)); c.Decoding() {
+			t.Approvals = *approvals
+		}
+	}
 }
 
 // Code implements wire.Message.

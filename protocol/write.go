@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unicode/utf8"
@@ -47,6 +48,8 @@ type Write struct {
 	IsForced bool `json:"forced,omitempty" sample:"-"`
 	// ReplacedVersion is that of the record that a forced deletion has replaced. The server sets it, and it is not signed.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty" sample:"-"`
+	// Policy is set only in a result of NewPolicyWrite.
+	Policy EncodedPolicy `json:"policy,omitempty" sample:"-"`
 }
 
 func (w *Write) codeSigned(c *wire.Codec) {
@@ -60,9 +63,9 @@ func (w *Write) codeSigned(c *wire.Codec) {
 	w.Signer.Code(c)
 }
 
-// codeFlags codes Tombstone, Binding, Predecessor and IsForced. Higher flags are reserved.
+// codeFlags codes Tombstone, Binding, Predecessor, IsForced and Policy. Higher flags are reserved.
 func (w *Write) codeFlags(c *wire.Codec) {
-	const tombstoneFlag, bindingFlag, predecessorFlag, forcedFlag = 1, 2, 4, 8
+	const tombstoneFlag, bindingFlag, predecessorFlag, forcedFlag, policyFlag = 1, 2, 4, 8, 16
 	flags := 0
 	if w.Tombstone {
 		flags |= tombstoneFlag
@@ -76,7 +79,11 @@ func (w *Write) codeFlags(c *wire.Codec) {
 	if w.IsForced {
 		flags |= forcedFlag
 	}
-	if flags = c.Count(flags, tombstoneFlag|bindingFlag|forcedFlag); c.Decoding() {
+	if w.Policy != "" {
+		flags |= policyFlag
+	}
+	if flags = c.Count(flags, tombstoneFlag|bindingFlag|policyFlag); c.Decoding() {
+		w.Policy = ""
 		w.Tombstone, w.Binding, w.Predecessor, w.IsForced, w.ReplacedVersion = flags&tombstoneFlag != 0, Binding{}, Hash{}, flags&forcedFlag != 0, 0
 	}
 	if flags&bindingFlag != 0 {
@@ -85,8 +92,13 @@ func (w *Write) codeFlags(c *wire.Codec) {
 	if flags&predecessorFlag != 0 {
 		codePredecessor(c, &w.Predecessor, w.Binding)
 	}
-	if c.Decoding() && w.IsForced && (!w.Tombstone || !w.Binding.HasFormat2()) {
-		c.Failf("forced write has flags %d and write nonce %d; expected a tombstone of entry format 2", flags, w.Binding.Nonce)
+	if flags&policyFlag != 0 {
+		if c.String((*string)(&w.Policy), maxPolicyBytes); w.Policy == "" {
+			c.Failf("write has an empty owner policy")
+		}
+	}
+	if c.Decoding() && flags >= forcedFlag && (!w.Tombstone || !w.Binding.HasFormat2() || flags&predecessorFlag != 0) {
+		c.Failf("write has flags %d and write nonce %d; expected a tombstone of entry format 2 without a predecessor", flags, w.Binding.Nonce)
 	}
 }
 
@@ -176,12 +188,16 @@ func (l *Log) VerifyWriteSignature(write *Write) error {
 
 // CheckWrite is the transition rule for a write, apart from its signature,
 // which callers may verify in batches. currentVersion and currentHash are those of the key's record, and
-// registration is the record at GetRegistrationKey(write.Key), or nil. l is the result of Activate for that state.
+// registration is the record at GetRegistrationKey(write.Key), or nil. l is the result of AtState for that state.
 // The error has CodeInvalid, CodeForbidden, or CodeConflict for a version out of order.
 func (l *Log) CheckWrite(write *Write, currentVersion uint64, currentHash Hash, registration *Write) error {
 	if err := l.CheckAuthorization(write, registration); err != nil {
 		return err
 	}
+	return checkVersion(write, currentVersion, currentHash)
+}
+
+func checkVersion(write *Write, currentVersion uint64, currentHash Hash) error {
 	if write.IsForced && (!write.canSkipFrom(currentVersion) || write.ReplacedVersion != currentVersion) {
 		return Errorf(CodeConflict, "forced deletion of key %q from version %d to %d cannot replace version %d", write.Key, write.ReplacedVersion, write.Version, currentVersion)
 	}
@@ -201,28 +217,48 @@ func (w *Write) CanReplace(recordHash Hash) bool {
 
 // CheckAuthorization is the part of CheckWrite that does not depend on the key's record.
 func (l *Log) CheckAuthorization(write, registration *Write) error {
+	if err := l.checkKeyAndPublisher(write, registration); err != nil || write.Key == ActivationKey {
+		return err
+	}
+	return l.CheckOwnerAuthority(write)
+}
+
+// checkKeyAndPublisher is the part of CheckAuthorization that does not depend on the owner policy.
+func (l *Log) checkKeyAndPublisher(write, registration *Write) error {
 	if l.IsActivation(write) {
 		return nil
 	}
 	if write.Key == ActivationKey {
 		return Errorf(CodeInvalid, "write of key %q is not the activation of log %s", write.Key, l.ID)
 	}
-	if err := l.CheckBinding(write); err != nil {
+	if err := l.CheckBinding(write); err != nil || write.Policy != "" {
 		return err
 	}
-	return l.CheckRecord(write, registration)
+	if err := ValidateKey(write.Key); err != nil {
+		return Errorf(CodeInvalid, "%v", err)
+	}
+	return checkPublisher(write, registration)
 }
 
-// CheckRecord is the part of CheckWrite that also holds for a record of an earlier log: its key and its signer.
+// CheckRecord is the part of CheckWrite that also holds for a record of an earlier log or owner policy: its key and its signer.
 func (l *Log) CheckRecord(record, registration *Write) error {
-	if err := ValidateRecordKey(record.Key); err != nil {
+	if err := ValidateKey(record.Key); err != nil && !IsReservedKey(record.Key) {
 		return Errorf(CodeInvalid, "%v", err)
 	}
 	return l.checkSigner(record, registration)
 }
 
-func (l *Log) checkSigner(write, registration *Write) error {
-	if write.Signer == l.Owner && write.RegistrationVersion == 0 {
+// checkSigner leaves the record of an owner policy to LearnPolicy.
+func (l *Log) checkSigner(record, registration *Write) error {
+	if record.RegistrationVersion == 0 && !l.WasOwnerKey(record.Signer) && (record.Policy == "" || DecodePolicy(record) == nil) {
+		return Errorf(CodeForbidden, "signer %s of key %q is neither a registered publisher nor a key of the directory owner", record.Signer, record.Key)
+	}
+	return checkPublisher(record, registration)
+}
+
+// checkPublisher accepts every write that names no registration, because that is the owner's.
+func checkPublisher(write, registration *Write) error {
+	if write.RegistrationVersion == 0 {
 		return nil
 	}
 	registrationKey, delegable := GetRegistrationKey(write.Key)
@@ -245,16 +281,18 @@ type Endorsement struct {
 	Signature   Signature
 	Binding     Binding `sample:"-"`
 	Predecessor Hash    `sample:"-"`
+	// Signer is the online key of an owner policy, or zero for the first key.
+	Signer PublicKey `sample:"-"`
 }
 
-// GetEndorsement returns the endorsement that the registration w gives.
+// GetEndorsement returns the endorsement that the registration w gives, if the first key has signed it. See Log.NewEndorsement.
 func (w *Write) GetEndorsement() Endorsement {
 	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding, Predecessor: w.Predecessor}
 }
 
 // codeEndorsement codes an endorsement that may be nil.
 func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
-	const absent, unbound, bound, chained = 0, 1, 2, 3
+	const absent, unbound, bound, chained, onlineKeyOffset = 0, 1, 2, 3, 2
 	kind := bound
 	switch {
 	case *endorsement == nil:
@@ -264,10 +302,19 @@ func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
 	case (*endorsement).Predecessor != Hash{}:
 		kind = chained
 	}
-	if kind = c.Count(kind, chained); kind == absent {
+	if kind >= bound && !(*endorsement).Signer.IsZero() {
+		kind += onlineKeyOffset
+	}
+	if kind = c.Count(kind, chained+onlineKeyOffset); kind == absent {
 		return
 	} else if c.Decoding() {
 		*endorsement = new(Endorsement)
+	}
+	if kind > chained {
+		kind -= onlineKeyOffset
+		if (*endorsement).Signer.Code(c); (*endorsement).Signer.IsZero() {
+			c.Failf("endorsement has the zero key as its signer")
+		}
 	}
 	if kind >= bound {
 		(*endorsement).Binding.Code(c)
@@ -286,7 +333,11 @@ func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
 	if registrationKey, delegable := GetRegistrationKey(record.Key); delegable && endorsement != nil {
 		registration = &Write{
 			Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
-			OperationID: endorsement.OperationID, Signer: l.Owner, Signature: endorsement.Signature, Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
+			OperationID: endorsement.OperationID, Signer: cmp.Or(endorsement.Signer, l.Owner), Signature: endorsement.Signature,
+			Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
+		}
+		if !l.WasOwnerKey(registration.Signer) {
+			return fmt.Errorf("the registration for key %q is signed by %s, which is no key of the directory owner", record.Key, registration.Signer)
 		}
 		if err := l.VerifyWriteSignature(registration); err != nil {
 			return err

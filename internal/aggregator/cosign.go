@@ -145,8 +145,8 @@ func (a *aggregator) handleCosign(call *inbound.Call) {
 
 func (a *aggregator) handleRetire(_ context.Context, retirement *protocol.Transaction) (_ wire.Message, err error) {
 	sealed := wire.Encode(retirement)
-	if err := audit.CheckRetirement(sealed, a.ledgerID, a.identity); err != nil {
-		return nil, err
+	if _, err := protocol.OpenTransaction(sealed, a.ledgerID, a.identity.Cache); err != nil { // This keeps the signature check out of the core.
+		return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
 	var last *protocol.LastHead
 	var deletions []protocol.Write

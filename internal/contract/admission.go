@@ -31,7 +31,9 @@ func (c *Contract) Admit(tip api.State, height uint64, data []byte) (api.Admissi
 func (b *block) classify(transaction *protocol.Transaction) api.Admission {
 	log, sender := b.state.FindLog(transaction.Log), transaction.Sender
 	switch {
-	case (transaction.Configure != nil || transaction.Retire != nil) && sender == b.genesis.Log.Descriptor.Owner:
+	case transaction.Policy != nil: // It must not share a quota with the key that it replaces.
+		return api.Admission{Class: api.ClassRegistered, Sender: protocol.HashBytes(transaction.Policy.Statement())}
+	case (transaction.Configure != nil || transaction.Retire != nil) && b.state.LatestLog().GetOwnerPolicy().HasKey(sender):
 		return api.Admission{Class: api.ClassRegistered, Sender: sender}
 	case log == nil:
 		return api.Admission{Class: api.ClassOther}

@@ -12,9 +12,10 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	configuration, log := *transaction.Configure, b.state.LatestLog()
 	latest, descriptor := log.LatestConfiguration(), configuration.Descriptor
 	currentEpoch := b.genesis.Ledger.EpochAt(b.height)
+	if err := log.GetOwnerPolicy().CheckTransaction(transaction, b.cache); err != nil {
+		return err
+	}
 	switch {
-	case transaction.Sender != latest.Descriptor.Owner:
-		return fmt.Errorf("sender is %s; only the directory owner may configure a log", transaction.Sender)
 	case configuration.Sequence != latest.Sequence+1:
 		return fmt.Errorf("configuration has sequence %d; expected %d", configuration.Sequence, latest.Sequence+1)
 	case descriptor.Directory != latest.Descriptor.Directory || descriptor.Owner != latest.Descriptor.Owner || transaction.Log != descriptor.ComputeID():
@@ -53,7 +54,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 			log.extension.freezeHeight = b.height + getFreezeDelay(b.genesis.Ledger)
 		}
 		successor := newLogState(configuration)
-		successor.extension.rulesVersion = log.extension.rulesVersion
+		successor.extension.rulesVersion, successor.extension.ownerPolicy = log.extension.rulesVersion, log.extension.ownerPolicy
 		b.state.Logs = appendBounded(b.state.Logs, successor, b.limits.Logs)
 	}
 	b.state.ConfigurationIndex = b.emit(transaction.Log, protocol.Record{Configuration: &configuration})
@@ -110,13 +111,13 @@ func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 	}
 }
 
-func (l *LogState) applyRetirement(sender protocol.PublicKey) error {
-	if sender != l.Descriptor().Owner {
-		return fmt.Errorf("sender is %s; only the directory owner may retire a log", sender)
+func (b *block) applyRetirement(log *LogState, transaction *protocol.Transaction) error {
+	if err := b.state.LatestLog().GetOwnerPolicy().CheckTransaction(transaction, b.cache); err != nil {
+		return err
 	}
-	if l.Retired {
+	if log.Retired {
 		return errors.New("the log is already retired")
 	}
-	l.Retired, l.extension.proposal = true, nil
+	log.Retired, log.extension.proposal = true, nil
 	return nil
 }

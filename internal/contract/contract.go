@@ -138,6 +138,9 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 	if transaction.Configure != nil {
 		return b.applyConfigure(transaction)
 	}
+	if transaction.Policy != nil {
+		return b.applyOwnerPolicy(transaction)
+	}
 	log := b.state.FindLog(transaction.Log)
 	if log == nil {
 		return fmt.Errorf("log %s is not registered", transaction.Log)
@@ -158,7 +161,7 @@ func (b *block) execute(transaction *protocol.Transaction, byteCount int) error 
 	case transaction.Report != nil:
 		err = audit.applyReport(transaction.Sender, transaction.Report)
 	case transaction.Retire != nil:
-		err = log.applyRetirement(transaction.Sender)
+		err = b.applyRetirement(log, transaction)
 	default:
 		err = audit.applyEvidence(transaction.Evidence)
 	}

@@ -15,7 +15,7 @@ const (
 	firstRulesVersion = 1
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
 	// Version 3 adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
-	// LatestRulesVersion schedules a new list of aggregators only after its members have reported their start.
+	// LatestRulesVersion schedules a new list of aggregators only after its members have reported their start, and adds owner policies.
 	LatestRulesVersion = 4
 )
 
@@ -30,6 +30,8 @@ type logExtension struct {
 	directViews []directView
 	startVotes  []startVote
 	proposal    *Proposal
+	// ownerPolicy is nil until the owner posts one.
+	ownerPolicy *protocol.SignedPolicy `sample:"-"`
 }
 
 type directView struct {
@@ -80,12 +82,15 @@ func (b *block) applyUpgrade(transaction []byte) error {
 	return nil
 }
 
-// proposalPartBytes follow their count in the root of one element.
-const proposalPartBytes = 31
+// A message takes elements with its number. Each has up to messagePartBytes of it, after their count, as its root.
+const (
+	proposalNumber, ownerPolicyNumber = 0, 1
+	messagePartBytes                  = 31
+)
 
 // codeAggregators codes Aggregators followed by the extension. Clients decode the state and reject any other layout, so the extension
 // takes the form of further elements with the zero key, which no aggregator can have: one for its scalars, one per view,
-// and those of size 0: one per start vote, and with the number 0, the proposal in parts. Earlier clients ignore the last two kinds.
+// and those of size 0: one per start vote, and the parts of the proposal and the owner policy. Earlier clients ignore the last two kinds.
 func (l *LogState) codeAggregators(c *wire.Codec) {
 	elements := slices.Concat(l.Aggregators, l.extension.listElements())
 	if wire.List(c, &elements, maxListLength); !c.Decoding() {
@@ -98,19 +103,22 @@ func (l *LogState) codeAggregators(c *wire.Codec) {
 	scalars := elements[first]
 	l.Aggregators = slices.Clip(elements[:first])
 	l.extension = logExtension{rulesVersion: scalars.NextLateEpoch, freezeHeight: scalars.Held.Size, isFrozen: scalars.Held.Root[0] == 1}
-	var encodedProposal []byte
+	var messages [ownerPolicyNumber + 1][]byte
 	for _, element := range elements[first+1:] {
 		switch part := element.Held.Root; {
-		case element.Held.Size == 0 && element.NextLateEpoch == 0:
-			encodedProposal = append(encodedProposal, part[1:][:min(part[0], proposalPartBytes)]...)
+		case element.Held.Size == 0 && element.NextLateEpoch <= ownerPolicyNumber:
+			messages[element.NextLateEpoch] = append(messages[element.NextLateEpoch], part[1:][:min(part[0], messagePartBytes)]...)
 		case element.Held.Size == 0:
 			l.extension.startVotes = append(l.extension.startVotes, startVote{protocol.PublicKey(element.Held.Root), element.NextLateEpoch / 2, element.NextLateEpoch%2 == 1})
 		default:
 			l.extension.directViews = append(l.extension.directViews, directView{head: element.Held, epoch: element.NextLateEpoch})
 		}
 	}
-	if proposal := new(Proposal); encodedProposal != nil && wire.Decode(encodedProposal, proposal) == nil {
+	if proposal := new(Proposal); messages[proposalNumber] != nil && wire.Decode(messages[proposalNumber], proposal) == nil {
 		l.extension.proposal = proposal
+	}
+	if policy := new(protocol.SignedPolicy); messages[ownerPolicyNumber] != nil && wire.Decode(messages[ownerPolicyNumber], policy) == nil {
+		l.extension.ownerPolicy = policy
 	}
 	if !slices.Equal(l.extension.listElements(), elements[first:]) {
 		c.Failf("log %s has a malformed extension", l.ID)
@@ -136,11 +144,19 @@ func (e *logExtension) listElements() []AggregatorState {
 		elements = append(elements, element)
 	}
 	if e.proposal != nil {
-		for part := range slices.Chunk(wire.Encode(e.proposal), proposalPartBytes) {
-			root := protocol.Hash{byte(len(part))}
-			copy(root[1:], part)
-			elements = append(elements, AggregatorState{Held: protocol.TreeHead{Root: root}})
-		}
+		elements = appendMessageParts(elements, proposalNumber, e.proposal)
+	}
+	if e.ownerPolicy != nil {
+		elements = appendMessageParts(elements, ownerPolicyNumber, e.ownerPolicy)
+	}
+	return elements
+}
+
+func appendMessageParts(elements []AggregatorState, number uint64, message wire.Message) []AggregatorState {
+	for part := range slices.Chunk(wire.Encode(message), messagePartBytes) {
+		root := protocol.Hash{byte(len(part))}
+		copy(root[1:], part)
+		elements = append(elements, AggregatorState{Held: protocol.TreeHead{Root: root}, NextLateEpoch: number})
 	}
 	return elements
 }

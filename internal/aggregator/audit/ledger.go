@@ -63,7 +63,7 @@ func (c *Core) adoptTransaction(data []byte, epoch uint64) {
 	if wire.Decode(data, &transaction) != nil {
 		return
 	}
-	if (transaction.Retire != nil || transaction.Configure != nil) && CheckRetirement(data, c.ledgerID, c.config.Identity) == nil {
+	if (transaction.Retire != nil || transaction.Configure != nil) && c.checkRetirement(data) == nil {
 		c.markRetired()
 	}
 	if transaction.Log != c.config.Identity.ID {

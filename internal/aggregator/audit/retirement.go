@@ -4,9 +4,10 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// CheckRetirement returns nil if sealed is the owner's retirement of log, or its registration of a successor.
-func CheckRetirement(sealed []byte, ledgerID protocol.Hash, log *protocol.Log) error {
-	transaction, err := protocol.OpenTransaction(sealed, ledgerID, log.Cache)
+// checkRetirement returns nil if sealed is the owner's retirement of the log, or its registration of a successor, under the latest owner policy.
+func (c *Core) checkRetirement(sealed []byte) error {
+	log := c.config.Identity
+	transaction, err := protocol.OpenTransaction(sealed, c.ledgerID, log.Cache)
 	if err != nil {
 		return protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
@@ -15,8 +16,11 @@ func CheckRetirement(sealed []byte, ledgerID protocol.Hash, log *protocol.Log) e
 	if !isSuccessor && (transaction.Retire == nil || transaction.Log != log.ID) {
 		return protocol.Errorf(protocol.CodeInvalid, "transaction does not retire log %s", log.ID)
 	}
-	if transaction.Sender != log.Owner {
-		return protocol.Errorf(protocol.CodeForbidden, "sender is %s; only the directory owner may retire a log", transaction.Sender)
+	if c.tip == nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not read the owner policy from the ledger yet")
+	}
+	if err := c.tip.GetOwnerPolicy().CheckTransaction(transaction, log.Cache); err != nil {
+		return protocol.Errorf(protocol.CodeForbidden, "%v", err)
 	}
 	return nil
 }
@@ -28,10 +32,10 @@ func (c *Core) markRetired() {
 	}
 }
 
-// Retire ends cosigning permanently if sealed passes CheckRetirement. A recovered node also returns
+// Retire ends cosigning permanently if sealed passes checkRetirement. A recovered node also returns
 // its last head. One outside group 0 signs as member 0: until a handover is complete, only replaced members know what they confirmed.
 func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
-	if err := CheckRetirement(sealed, c.ledgerID, c.config.Identity); err != nil {
+	if err := c.checkRetirement(sealed); err != nil {
 		return nil, err
 	}
 	c.markRetired()

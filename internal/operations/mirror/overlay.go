@@ -97,17 +97,27 @@ func (o *Overlay) findViolation(write *protocol.Write, isSigned bool, previousWr
 	if err != nil {
 		return "", err
 	}
-	activation, err := o.ReadRecord(protocol.ActivationKey)
+	log, err := o.GetActiveLog()
 	if err != nil {
 		return "", err
 	}
-	if violation := o.base.Log.Activate(activation).CheckWrite(write, current.GetVersion(), current.Hash(), registration); violation != nil {
+	if violation := log.CheckWrite(write, current.GetVersion(), current.Hash(), registration); violation != nil {
 		return violation.Error(), nil
 	}
 	if previous, found := previousWrites[write.Key]; found && current != nil && current.Hash() != previous {
 		return fmt.Sprintf("version %d of the key is from another branch", current.Version), nil
 	}
 	return "", nil
+}
+
+// GetActiveLog returns the log with the entry format and the owner policies of the records.
+func (o *Overlay) GetActiveLog() (_ *protocol.Log, err error) {
+	log := o.base.Log.AtState(func(key string) *protocol.Write {
+		record, readErr := o.ReadRecord(key)
+		err = errors.Join(err, readErr)
+		return record
+	})
+	return log, err
 }
 
 // ReadRecord returns nil for a key that was never written.

@@ -52,8 +52,8 @@ func (s State) newManifest() *Manifest {
 func (s State) visitEachRecord(ctx context.Context, withValues bool, visit func(*protocol.WriteWithValue) error) error {
 	return s.VisitRecords(withValues, func(page *protocol.RecordsResponse) error {
 		for index := range page.Records {
-			if page.Records[index].Write.Key == protocol.ActivationKey {
-				continue // It is valid only in its own log.
+			if protocol.IsReservedKey(page.Records[index].Write.Key) {
+				continue // It is valid only in its own directory.
 			}
 			if err := visit(&page.Records[index]); err != nil {
 				return err

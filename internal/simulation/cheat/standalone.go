@@ -27,7 +27,7 @@ func HandleBranch(ctx context.Context, server *inbound.Server, genesis *protocol
 	if err != nil {
 		return err
 	}
-	forked, err := provider.forkLog(ctx, func(protocol.Checkpoint) {}, keys...)
+	forked, err := provider.forkLog(ctx, func(protocol.Checkpoint) {}, append([]string{protocol.ActivationKey}, keys...)...)
 	if err != nil {
 		return err
 	}

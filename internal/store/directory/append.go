@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 
@@ -37,7 +38,7 @@ type appender struct {
 	current *dataset
 	next    *state
 	entries []stagedEntry
-	// log has the entry format after the staged entries, and initialLog that before them.
+	// log has the entry format and the owner policies after the staged entries, and initialLog that before them.
 	log, initialLog *protocol.Log
 	// latest maps a key hash to the position in entries of its latest write.
 	latest        map[protocol.Hash]int
@@ -53,7 +54,7 @@ func (s *Store) newAppender(current *dataset, entryCount int, commit Commit) (*a
 		return nil, errors.New("the initial records of this successor log have not been loaded")
 	}
 	next, err := current.makeNextState(commit)
-	log := s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
+	log := current.registry.log
 	return &appender{
 		store: s, log: log, initialLog: log, current: current, next: next,
 		entries: make([]stagedEntry, 0, entryCount), latest: make(map[protocol.Hash]int, entryCount),
@@ -108,8 +109,8 @@ func (a *appender) stageWrite(entry *protocol.Entry, encoded []byte, prepared *p
 		if a.registrations == nil {
 			a.registrations = map[string]*protocol.Write{}
 		}
-		if a.registrations[name] = write; name == protocol.ActivationKey {
-			a.log = a.log.Activate(write)
+		if a.registrations[name] = write; protocol.IsReservedKey(name) {
+			a.log = a.log.AtState(func(key string) *protocol.Write { return cmp.Or(a.registrations[key], a.current.registry.current[key]) })
 		}
 	}
 	if position, found := a.latest[leaf.KeyHash]; found {

@@ -26,6 +26,7 @@ type slot struct {
 	binding             protocol.Binding
 	predecessor         protocol.Hash
 	registrationVersion uint64
+	replacedVersion     uint64
 	valueLength         uint32
 	valueCapacity       uint16
 	tombstone           bool
@@ -73,6 +74,7 @@ func (c *recordCache) get(leaf *trie.Leaf, write *protocol.Write) (storedValue, 
 	write.Version, write.Tombstone, write.ValueHash = leaf.Version, cached.tombstone, cached.valueHash
 	write.RegistrationVersion, write.OperationID = cached.registrationVersion, cached.operationID
 	write.Signer, write.Signature, write.Binding, write.Predecessor = cached.signer, cached.signature, cached.binding, cached.predecessor
+	write.IsForced, write.ReplacedVersion, write.Policy = cached.replacedVersion > 0, cached.replacedVersion, ""
 	value := storedValue{length: uint64(cached.valueLength)}
 	if !value.isBlob() {
 		value.inline = inline[:value.length]
@@ -82,6 +84,9 @@ func (c *recordCache) get(leaf *trie.Leaf, write *protocol.Write) (storedValue, 
 
 // put caches a record and returns its offset. It overwrites the key's slot at offset if the value fits.
 func (c *recordCache) put(offset uint64, write *protocol.Write, value storedValue) uint64 {
+	if write.Policy != "" { // A slot has no room for it.
+		return 0
+	}
 	cached, inline := c.findSlot(offset)
 	if cached == nil || int(cached.valueCapacity) < len(value.inline) {
 		capacity := getSlotCapacity(value)
@@ -104,14 +109,14 @@ func getSlotCapacity(value storedValue) uint64 {
 func (s *slot) fill(inline []byte, capacity uint16, write *protocol.Write, value storedValue) {
 	*s = slot{
 		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding, write.Predecessor,
-		write.RegistrationVersion, uint32(value.length), capacity, write.Tombstone,
+		write.RegistrationVersion, write.ReplacedVersion, uint32(value.length), capacity, write.Tombstone,
 	}
 	copy(inline, value.inline)
 }
 
 // preload caches record unless the ring is full, and returns its offset or 0. Calls may be concurrent.
 func (c *recordCache) preload(record *storedRecord) uint64 {
-	if c.isPreloaded.Load() {
+	if c.isPreloaded.Load() || record.write.Policy != "" {
 		return 0
 	}
 	capacity := getSlotCapacity(record.value)

@@ -95,7 +95,7 @@ func (s *Store) loadDataset(stored state) (*dataset, error) {
 		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
 		hashes: newHashTree(s.database, stored.logKeyspace, hashBase),
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
-		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}, map[string]*protocol.Write{}},
+		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}, map[string]*protocol.Write{}, s.options.Log},
 	}
 	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.loadRotation, s.loadRecords} {
 		if err := step(loaded, &stored); err != nil {
@@ -148,7 +148,7 @@ func (s *Store) loadLog(loaded *dataset, stored *state) error {
 	return nil
 }
 
-// loadRegistrations checks the owner's signatures, because no root covers a superseded registration.
+// loadRegistrations checks the signatures, because no root covers a superseded registration. loadRecords checks the signers.
 func (s *Store) loadRegistrations(loaded *dataset, _ *state) error {
 	var registrations []*protocol.Write
 	begin, end := loaded.keyspace.getKindBounds(kindRegistration)
@@ -168,7 +168,7 @@ func (s *Store) loadRegistrations(loaded *dataset, _ *state) error {
 	for index, isValid := range VerifySignatures(s.options.Log, registrations) {
 		registration := registrations[index]
 		name, isRegistration := getRegisteredName(registration.Key)
-		if !isValid || !isRegistration || registration.Signer != s.options.Log.Owner {
+		if !isValid || !isRegistration {
 			return corruptf("registration %q version %d is not signed by the owner", registration.Key, registration.Version)
 		}
 		loaded.registry.versions[registrationID{name, registration.Version}] = registration
@@ -196,7 +196,7 @@ func (s *Store) checkInlineValue(record *storedRecord) error {
 }
 
 func (s *Store) checkRegistration(holder *dataset, write *protocol.Write) error {
-	if err := s.options.Log.CheckRecord(write, holder.registry.findRegistration(write)); err != nil {
+	if err := holder.registry.log.CheckRecord(write, holder.registry.findRegistration(write)); err != nil {
 		return corruptf("record lacks its registration: %s", err.Error())
 	}
 	return nil

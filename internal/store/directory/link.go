@@ -25,8 +25,6 @@ const (
 	linkBatchEntries = 8192
 )
 
-var activationKeyHash = protocol.HashKey(protocol.ActivationKey)
-
 // ErrUnlinked means that a snapshot has no link to an audited state: its exporter
 // lacks the entries since then, or they are too many.
 var ErrUnlinked = errors.New("the snapshot has no link to an audited state")
@@ -222,7 +220,7 @@ func (v *linkVerifier) checkWrite(write *protocol.Write, findLeaf func(protocol.
 		previous.Version = max(write.GetPreviousVersion(), 1)
 	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
-	log := v.log.Activate(v.registrations[findLeaf(activationKeyHash).RecordHash])
+	log := v.log.AtState(func(key string) *protocol.Write { return v.registrations[findLeaf(protocol.HashKey(key)).RecordHash] })
 	return log.CheckWrite(write, previous.Version, previous.RecordHash, v.registrations[findLeaf(protocol.HashKey(registrationKey)).RecordHash])
 }
 

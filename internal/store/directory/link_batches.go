@@ -171,6 +171,10 @@ type batchVerifier struct {
 
 func newBatchVerifier(encodedStart []byte) (*batchVerifier, error) {
 	v := &batchVerifier{records: map[protocol.Hash]*storedRecord{protocol.HashKey(QuotaKey): nil}, isReplaced: map[protocol.Hash]bool{}}
+	v.records[protocol.HashKey(protocol.ActivationKey)] = nil
+	for sequence := range uint64(protocol.MaxPolicySequence) {
+		v.records[protocol.HashKey(protocol.FormatPolicyKey(sequence+1))] = nil
+	}
 	return v, wire.Decode(encodedStart, &v.start)
 }
 
@@ -185,7 +189,7 @@ func (v *batchVerifier) addFrame(frameType byte, key, value []byte) error {
 			registrationKey, _ := protocol.GetRegistrationKey(next.write.Key)
 			v.records[protocol.HashKey(next.write.Key)], v.records[protocol.HashKey(registrationKey)] = nil, nil
 		}
-		v.batches, v.records[activationKeyHash] = append(v.batches, batch), nil
+		v.batches = append(v.batches, batch)
 		return err
 	case frameType == frameReplaced && len(key) == hashBytes:
 		if v.isReplaced[protocol.Hash(key)] = true; len(value) > 0 {
@@ -230,21 +234,22 @@ func (v *batchVerifier) sequenceBatches(log *protocol.Log, findLeaf func(protoco
 	return nil
 }
 
+func (v *batchVerifier) findRecord(key string) *protocol.Write {
+	if record := v.records[protocol.HashKey(key)]; record != nil {
+		return &record.write
+	}
+	return nil
+}
+
 // applyWrite reports whether Sequence accepts next.
 func (v *batchVerifier) applyWrite(log *protocol.Log, next *proposedWrite, ignoresQuota bool) bool {
 	var previous trie.Leaf
-	var registration *protocol.Write
 	write, keyHash := &next.write, protocol.HashKey(next.write.Key)
 	if record := v.records[keyHash]; record != nil {
 		previous.Version, previous.RecordHash, previous.ValueBytes = record.write.Version, record.write.Hash(), uint32(record.value.length)
 	}
-	if record := v.records[activationKeyHash]; record != nil {
-		log = log.Activate(&record.write)
-	}
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
-	if record := v.records[protocol.HashKey(registrationKey)]; record != nil {
-		registration = &record.write
-	}
+	log, registration := log.AtState(v.findRecord), v.findRecord(registrationKey)
 	write.SetReplacedVersion(previous.Version)
 	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckWrite(write, previous.Version, previous.RecordHash, registration) != nil ||
 		(!ignoresQuota && v.usage.checkQuota(write, next.value, &previous) != nil) {

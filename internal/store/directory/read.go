@@ -88,7 +88,7 @@ func (s *Store) read(current *dataset, key string, keyHash *protocol.Hash, looku
 		lookup.Value = append(lookup.Value, value.inline...)
 	}
 	if registration := current.registry.findRegistration(&lookup.record); registration != nil {
-		lookup.endorsement = registration.GetEndorsement()
+		lookup.endorsement = s.options.Log.NewEndorsement(registration)
 		lookup.Endorsement = &lookup.endorsement
 	}
 	return nil

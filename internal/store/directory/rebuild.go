@@ -69,6 +69,9 @@ func (s *Store) loadRecords(loaded *dataset, stored *state) error {
 		registrations, unregistered = append(registrations, shard.registrations...), append(unregistered, shard.unregistered...)
 	}
 	loaded.registry.correctRegistrations(loaded.keyspace, registrations)
+	if err := loaded.registry.checkSigners(); err != nil {
+		return err
+	}
 	for _, write := range unregistered {
 		if err := s.checkRegistration(loaded, write); err != nil {
 			return err
@@ -161,7 +164,7 @@ func (r *rebuilder) checkRegistration(write *protocol.Write) error {
 	}
 	hash := maphash.Comparable(r.seed, signer{write.Key[:strings.IndexByte(write.Key, '/')+1], write.RegistrationVersion, write.Signer})
 	slot := &r.signers[hash%uint64(len(r.signers))]
-	if slot.Load() == hash && protocol.ValidateRecordKey(write.Key) == nil {
+	if slot.Load() == hash && protocol.ValidateKey(write.Key) == nil {
 		return nil
 	}
 	slot.Store(hash) // The caller keeps a write that fails.

@@ -14,9 +14,9 @@ type registrationID struct {
 }
 
 // getRegisteredName returns the publisher name that key registers, or false for an ordinary key.
-// The activation also authorizes other writes, so it is held like a registration, under its key.
+// The activation and the owner policies also authorize other writes, so each is held like a registration, under its key.
 func getRegisteredName(key string) (string, bool) {
-	if key == protocol.ActivationKey {
+	if protocol.IsReservedKey(key) {
 		return key, true
 	}
 	return strings.CutPrefix(key, protocol.RegistrationPrefix)
@@ -36,6 +36,8 @@ type registry struct {
 	current map[string]*protocol.Write
 	// corrections maps database keys to their verified registrations, or to nil, until the dataset is activated.
 	corrections map[string]*protocol.Write
+	// log has the entry format and the owner policies of current.
+	log *protocol.Log
 }
 
 // findRegistration returns the registration under which a publisher signed record, or nil.
@@ -51,6 +53,9 @@ func (r *registry) setCurrent(write *protocol.Write) {
 	if name, found := getRegisteredName(write.Key); found {
 		registration := new(*write)
 		r.current[name], r.versions[registrationID{name, write.Version}] = registration, registration
+	}
+	if protocol.IsReservedKey(write.Key) {
+		r.log = r.log.AtState(func(key string) *protocol.Write { return r.current[key] })
 	}
 }
 
@@ -83,6 +88,16 @@ func (r *registry) correctRegistrations(k keyspace, applied []*protocol.Write) {
 	}
 }
 
+// checkSigners needs the corrected registrations, which include the owner policies.
+func (r *registry) checkSigners() error {
+	for _, registration := range r.versions {
+		if r.log.CheckRecord(registration, nil) != nil {
+			return corruptf("registration %q version %d is not signed by the owner", registration.Key, registration.Version)
+		}
+	}
+	return nil
+}
+
 // putCorrections moves corrections to changes.
 func (r *registry) putCorrections(changes *batch) {
 	for key, registration := range r.corrections {
@@ -95,10 +110,10 @@ func (r *registry) putCorrections(changes *batch) {
 	r.corrections = nil
 }
 
-// GetActiveLog returns the store's log with the entry format of its current state.
+// GetActiveLog returns the store's log with the entry format and the owner policies of its current state.
 func (s *Store) GetActiveLog() (log *protocol.Log, err error) {
 	err = s.runReader(func(current *dataset) error {
-		log = s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
+		log = current.registry.log
 		return nil
 	})
 	return log, err

@@ -322,27 +322,40 @@ func (s *Store) buildInvalidEntry(current *dataset, page *page) (*protocol.Inval
 	}
 	var entry protocol.Entry
 	if wire.Decode(invalid.Entry, &entry) == nil && entry.Write != nil {
-		key, log := entry.Write.Key, s.options.Log.Activate(current.registry.current[protocol.ActivationKey])
-		if !log.HasFormat2() && entry.Write.Binding.HasFormat2() {
-			key = protocol.ActivationKey
-		} else if log.HasFormat2() && !log.StartsWithFormat2() {
-			if invalid.Activation, err = s.proveState(protocol.ActivationKey); err != nil {
-				return nil, err
-			}
-		}
-		if invalid.Key, err = s.proveState(key); err != nil {
+		if err := s.addStateProofs(invalid, current.registry.log, entry.Write); err != nil {
 			return nil, err
-		}
-		if registrationKey, isDelegable := protocol.GetRegistrationKey(entry.Write.Key); isDelegable {
-			if invalid.Registration, err = s.proveState(registrationKey); err != nil {
-				return nil, err
-			}
 		}
 	}
 	if _, err := invalid.FindViolation(s.options.Log); err != nil {
 		return nil, corruptf("replay refused entry %d, but its evidence does not convict: %w", index, err)
 	}
 	return invalid, nil
+}
+
+// addStateProofs gives invalid those that it needs against write, in the state of log.
+func (s *Store) addStateProofs(invalid *protocol.InvalidEntry, log *protocol.Log, write *protocol.Write) (err error) {
+	prove := func(key string) *protocol.StateProof {
+		proof, proofErr := s.proveState(key)
+		err = errors.Join(err, proofErr)
+		return proof
+	}
+	switch sequence := log.GetPolicy().Sequence; {
+	case !log.HasFormat2() && write.Binding.HasFormat2():
+		invalid.Key = prove(protocol.ActivationKey)
+	case write.Binding.HasFormat2() && log.CheckOwnerAuthority(write) != nil:
+		if invalid.NextPolicy = prove(protocol.FormatPolicyKey(sequence + 1)); sequence > 0 {
+			invalid.Policy = prove(protocol.FormatPolicyKey(sequence))
+		}
+		return err
+	default:
+		if invalid.Key = prove(write.Key); log.HasFormat2() && !log.StartsWithFormat2() {
+			invalid.Activation = prove(protocol.ActivationKey)
+		}
+	}
+	if registrationKey, isDelegable := protocol.GetRegistrationKey(write.Key); isDelegable {
+		invalid.Registration = prove(registrationKey)
+	}
+	return err
 }
 
 func (s *Store) proveState(key string) (*protocol.StateProof, error) {
