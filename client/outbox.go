@@ -19,6 +19,8 @@ type outboxDriver struct {
 	// calls has the running calls, which includes outbox.Background while a goroutine resends.
 	calls      map[outbox.CallID]*outboxCall
 	lastCallID outbox.CallID
+	// enforcers has those of the running deletions, by key.
+	enforcers map[string][]*enforcer
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
 	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
@@ -49,7 +51,7 @@ func (c *Client) createOutbox() {
 	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
-	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin()}
+	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, enforcers: map[string][]*enforcer{}, uptimeOrigin: c.readUptimeOrigin()}
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.

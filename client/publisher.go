@@ -71,9 +71,16 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 	callerCtx := ctx
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
-	latest, isPending, err := c.findLatestRegistration(ctx, mutation.Key)
+	lookupCtx := ctx
+	if mutation.Delete {
+		lookupCtx, cancel = context.WithTimeout(ctx, c.network.roundTrip.ExtendTimeout(LookupTimeout))
+		defer cancel()
+	}
+	latest, isPending, err := c.findLatestRegistration(lookupCtx, mutation.Key)
 	name, exists := mutation.Key[len(protocol.RegistrationPrefix):], latest != nil && !latest.Tombstone
 	switch isRepeated := latest != nil && latest.ValueHash == copyMutation(mutation).ValueHash; {
+	case err != nil && mutation.Delete && ctx.Err() == nil: // A provider must not stop a revocation by refusing the read.
+		return c.revokeLostRegistration(ctx, mutation, 1)
 	case err != nil:
 		return WriteStatus{}, err
 	case isRepeated && isPending: // The pending write may yet fail, so the mutation follows it.
@@ -116,7 +123,7 @@ func (c *Client) revokeLostRegistration(ctx context.Context, revocation Mutation
 	if err != nil || status.Version > version {
 		return status, err
 	}
-	return WriteStatus{}, fmt.Errorf("%w: publisher %q is not registered; it is now marked as revoked, in case a migration lost its registration",
+	return WriteStatus{}, fmt.Errorf("%w: publisher %q is not registered; it is now marked as revoked, in case its registration is lost or pending",
 		ErrNotFound, revocation.Key[len(protocol.RegistrationPrefix):])
 }
 

@@ -19,7 +19,8 @@ func (c *Client) Put(ctx context.Context, key string, value []byte) (WriteStatus
 	return c.writeOne(ctx, Mutation{Key: key, Value: value})
 }
 
-// Delete is Put for a tombstone.
+// Delete is Put for a tombstone. If the provider has not confirmed it after 3 s, the client
+// also gives it to the aggregators, which enforce it in a log of entry format 2; see ErrDeletionForced.
 func (c *Client) Delete(ctx context.Context, key string) (WriteStatus, error) {
 	return c.writeOne(ctx, Mutation{Key: key, Delete: true})
 }
@@ -50,7 +51,7 @@ func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteRe
 	}
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
-		submitted, cause := c.submitMutations(ctx, valid[:count])
+		submitted, cause := c.submitAndEnforce(ctx, valid[:count])
 		for position := range submitted {
 			results[indexes[position]] = WriteResult{WriteStatus: newWriteStatus(&submitted[position].Status), Err: submitted[position].Err}
 		}

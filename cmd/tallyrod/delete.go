@@ -49,12 +49,13 @@ func newDeleteCommand() *cobra.Command {
 }
 
 // deleteUnlessMissing writes no needless tombstone, which would make a repeated command succeed.
+// It deletes the key if the read fails, since a provider could otherwise stop a deletion by refusing that.
 func deleteUnlessMissing(ctx context.Context, c *client.Client, deletion client.Mutation) client.WriteResult {
-	item, err := c.GetIfChanged(ctx, deletion.Key, protocol.AnyVersion)
+	lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
+	defer cancel()
+	item, err := c.GetIfChanged(lookupCtx, deletion.Key, protocol.AnyVersion)
 	if err == nil && item.Version == 0 && item.Confirmed && !c.MayHaveUnappliedWrite(deletion.Key) {
 		err = fmt.Errorf("%w: key %q never existed, so nothing was deleted; check its spelling, or pass --allow-missing to write a tombstone", client.ErrNotFound, deletion.Key)
-	}
-	if err != nil {
 		return client.WriteResult{Err: err}
 	}
 	return writeMutation(ctx, c, deletion)

@@ -129,9 +129,16 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 	for index, key := range keys {
 		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
 	}
-	items, err := c.GetMany(ctx, queries)
-	if err != nil {
+	lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
+	defer cancel()
+	if !d.signer.IsZero() {
+		lookupCtx = ctx
+	}
+	items, err := c.GetMany(lookupCtx, queries)
+	if err != nil && !d.signer.IsZero() {
 		return err
+	} else if err != nil { // A provider must not stop the deletions by refusing the read.
+		items = make([]client.Item, len(keys))
 	}
 	var deletions []client.Mutation
 	var resumed []client.WriteResult

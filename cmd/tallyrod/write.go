@@ -72,6 +72,8 @@ func (f *writeFlags) runWrites(command *cobra.Command, write func(context.Contex
 			case result.State == client.WritePending && f.wait != "":
 				printProgress(command, "%v; retrying", result.Err)
 				result.WriteStatus, result.Err = c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted)
+			case errors.Is(result.Err, client.ErrDeletionForced):
+				result.Err = fmt.Errorf("%w; 'tallyrod status' shows whether the provider still withholds it", result.Err)
 			case result.State == client.WritePending:
 				result.Err = fmt.Errorf("%w; the next run with this state directory sends it again, unless you run %s", result.Err, cancelCommand)
 			case result.State == client.WriteWithdrawn:

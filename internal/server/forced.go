@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/forcing"
@@ -10,8 +11,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// forcer guards the forcing core.
+// forcer is a replica's state of forced deletions.
 type forcer struct {
+	// minAnsweredSize is the least size of a head whose calls are answered.
+	minAnsweredSize atomic.Uint64
+
 	mutex sync.Mutex
 	core  forcing.Core
 }
@@ -30,5 +34,13 @@ func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []proto
 	if writes := forcing.ListSignedWrites(r.log, selected); len(writes) > 0 {
 		r.submit(requestGroup{}, &sequencing.Submission{Writes: writes})
 		r.node.FlushPeers()
+	}
+}
+
+// recordDeletions precedes the application of writes. A forced deletion that ends an outage of
+// confirmations would also confirm the held reads before it, which may return the deleted record.
+func (f *confirmer) recordDeletions(writes []protocol.WriteWithValue) {
+	if slices.ContainsFunc(writes, func(next protocol.WriteWithValue) bool { return next.Write.IsForced }) && !f.getStatus().HasQuorum {
+		f.forcer.minAnsweredSize.Store(f.replica.store.Size() + 1)
 	}
 }

@@ -36,6 +36,8 @@ func (c *Core) findOmission() omission {
 		return omission{reason: protocol.ReasonViewUnresolved}
 	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
 		return omission{reason: protocol.ReasonViewUnresolved}
+	case c.isWriteWithheld():
+		return omission{reason: protocol.ReasonWriteWithheld}
 	}
 	// Without another branch, slow peers will cosign the head too, and it then becomes due.
 	if c.omitsCosignedHead(epoch, latest.Size) && (c.confirmations.countUnmatchedMembers(c.nowMillis) > 0 || c.isOverdueAtPeer(epoch)) {
@@ -47,9 +49,6 @@ func (c *Core) findOmission() omission {
 	}
 	if later := c.findLaterOmission(providedSize); later.reason != 0 {
 		return later
-	}
-	if c.isWriteWithheld() {
-		return omission{reason: protocol.ReasonWriteWithheld}
 	}
 	return c.findOmittedProof()
 }

@@ -21,8 +21,15 @@ type history struct {
 }
 
 func (h *history) hasHolder(version uint64) bool {
-	_, found := slices.BinarySearchFunc(h.holders, version, func(holder Holder, version uint64) int { return cmp.Compare(holder.Write.Version, version) })
-	return found
+	return h.findHolder(version) != nil
+}
+
+func (h *history) findHolder(version uint64) *protocol.Write {
+	index, _ := slices.BinarySearchFunc(h.holders, version, func(holder Holder, version uint64) int { return cmp.Compare(holder.Write.Version, version) })
+	if index == len(h.holders) || !h.holders[index].Write.HoldsVersion(version) {
+		return nil
+	}
+	return &h.holders[index].Write
 }
 
 func (h *history) isMissing(version uint64) bool {
@@ -60,11 +67,33 @@ func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 		}
 	}
 	for index := range h.holders {
+		o.recordSkippedVersions(queue, &h.holders[index].Write)
 		o.breakChains(queue, h.holders[index].Write.Version)
 		o.recordTakenVersion(queue, h.holders[index].Write.Version)
 	}
 	for _, stopped := range queue.stopped {
 		o.searchCopyVersions(stopped, &h)
+	}
+}
+
+// recordSkippedVersions takes the fact that no write has a version that holder, in a confirmed log, has skipped.
+// The client's own forced deletion also ends its earlier writes, which must not be signed again above it.
+func (o *Outbox) recordSkippedVersions(queue *keyQueue, holder *protocol.Write) {
+	if !holder.IsForced {
+		return
+	}
+	deletion, versions := o.findOwnWrite(holder, true), []uint64{holder.ReplacedVersion + 1}
+	for _, own := range queue.listUnresolved() {
+		if holder.HoldsVersion(own.Write.Version) {
+			if versions = append(versions, own.Write.Version); deletion != nil && own.Sequence < deletion.Sequence && !own.IsStopped {
+				o.stopWrite(own, newConflictError(queue.key, own.Write.Version))
+			}
+		}
+	}
+	slices.Sort(versions)
+	for _, version := range slices.Compact(versions) {
+		o.breakChains(queue, version)
+		o.recordTakenVersion(queue, version)
 	}
 }
 
@@ -179,6 +208,7 @@ func newConflictError(key string, version uint64) error {
 func (o *Outbox) searchCopyVersions(stopped *write, h *history) {
 	for versions := &stopped.CopyVersions; !versions.isEmpty() && (h.hasHolder(versions.First) || h.isMissing(versions.First)); versions.removeUpTo(versions.First) {
 		stopped.HasMissingHolder = stopped.HasMissingHolder || h.isMissing(versions.First)
+		versions.First = max(versions.First, h.findHolder(versions.First).GetVersion())
 		o.markDirty(stopped)
 	}
 }

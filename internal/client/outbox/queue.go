@@ -217,7 +217,7 @@ func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pendin
 
 func (o *Outbox) signIfPossible(pending *write) {
 	if !pending.isSigned() && o.canSign(pending) {
-		pending.Write.Predecessor = protocol.Hash{}
+		pending.Write.Predecessor, pending.Write.IsForced, pending.Write.ReplacedVersion = protocol.Hash{}, false, 0
 		o.config.Sign(&pending.Write)
 	}
 }

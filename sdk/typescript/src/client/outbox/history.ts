@@ -1,4 +1,4 @@
-import { hasFormat2, type Write } from "../../protocol/write.js";
+import { getPreviousVersion, hasFormat2, holdsVersion, type Write } from "../../protocol/write.js";
 import type { WriteReceipt, WriteState } from "../results.js";
 import { completeWrite } from "./call.js";
 import { breakChains, isChainedVersion } from "./chain.js";
@@ -28,15 +28,15 @@ export interface KeyHistory {
   isExhaustive?: boolean;
 }
 
-function hasHolder({ holders }: KeyHistory, version: number): boolean {
-  return holders.some(({ write }) => write.version === version);
+function findHolder({ holders }: KeyHistory, version: number): Write | undefined {
+  return holders.find(({ write }) => holdsVersion(write, version))?.write;
 }
 
 function isMissing(history: KeyHistory, version: number): boolean {
   return (
     history.searchedVersions.includes(version) &&
     history.holders.some(({ write }) => write.version > version) &&
-    !hasHolder(history, version)
+    !findHolder(history, version)
   );
 }
 
@@ -60,10 +60,28 @@ export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHisto
   for (const version of history.searchedVersions)
     if (isMissing(history, version)) recordMissingVersion(outbox, queue, version, history.isExhaustive);
   for (const { write } of history.holders) {
+    if (write.forced) recordSkippedVersions(outbox, queue, write);
     breakChains(outbox, queue, write.version);
     recordTakenVersion(outbox, queue, write.version);
   }
   for (const stopped of queue.stoppedWrites) searchCopyVersions(outbox, stopped, history);
+}
+
+/**
+ * Takes the fact that no write has a version that `holder`, in a confirmed log, has skipped.
+ * The client's own forced deletion also ends its earlier writes, which must not be signed again above it.
+ */
+function recordSkippedVersions(outbox: Outbox, queue: KeyQueue, holder: Write): void {
+  const deletion = outbox.writesById.get(holder.operationId);
+  const skipped = listUnresolved(queue).filter(({ write }) => holdsVersion(holder, write.version));
+  for (const own of skipped)
+    if (deletion && isOwnHolder(deletion, holder, true) && own.sequence < deletion.sequence && !own.isStopped)
+      stopWrite(outbox, own, createConflictError(own.write));
+  const versions = new Set([getPreviousVersion(holder) + 1, ...skipped.map(({ write }) => write.version)]);
+  for (const version of [...versions].sort((left, right) => left - right)) {
+    breakChains(outbox, queue, version);
+    recordTakenVersion(outbox, queue, version);
+  }
 }
 
 /** Gives a holder its receipt if it is the client's own, and lets the client's later writes replace it. */
@@ -162,9 +180,10 @@ export function recordTakenVersion(outbox: Outbox, queue: KeyQueue, version: num
 export function searchCopyVersions(outbox: Outbox, stopped: OwnWrite, history: KeyHistory): void {
   while (stopped.copyVersions) {
     const [version] = stopped.copyVersions;
+    const holder = findHolder(history, version);
     if (isMissing(history, version)) stopped.hasMissingHolder = true;
-    else if (!hasHolder(history, version)) return;
-    stopped.copyVersions = removeVersions(stopped.copyVersions, version);
+    else if (!holder) return;
+    stopped.copyVersions = removeVersions(stopped.copyVersions, holder?.version ?? version);
     outbox.dirtyWrites.add(stopped);
   }
 }

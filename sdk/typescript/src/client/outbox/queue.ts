@@ -202,5 +202,7 @@ export function signIfPossible(outbox: Outbox, pending: OwnWrite): void {
   if (isSigned(pending) || !canSign(outbox, pending)) return;
   const unsigned = { ...pending.write };
   delete unsigned.predecessor;
+  delete unsigned.forced;
+  delete unsigned.replacedVersion;
   pending.write = { ...unsigned, signature: outbox.getSignature(unsigned) };
 }

@@ -1,0 +1,229 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+const (
+	// forceRoundTimeout bounds the wait for the members' responses, besides its round trips.
+	forceRoundTimeout  = time.Second
+	forceRetryInterval = 250 * time.Millisecond
+	// maxFinalForceRounds bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations.
+	maxFinalForceRounds = 4
+	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
+	LookupTimeout = 2 * time.Second
+)
+
+// enforcer forces one deletion of a running call if the provider does not confirm it.
+type enforcer struct {
+	mutation *outbox.Mutation
+	// The client's mutex guards these two. A put of the key supersedes an enforcer that has sent no deletion.
+	isSuperseded, hasSent bool
+
+	deletion enforcement.Deletion
+	// failureCount selects among the configuration in force and the scheduled ones.
+	failureCount int
+}
+
+// submitAndEnforce is submitMutations that forces the unconditional deletions which are late or fail.
+func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
+	enforcers, err := c.registerEnforcers(ctx, mutations)
+	if err != nil {
+		return slices.Repeat([]outbox.Result{{Err: err}}, len(mutations)), err
+	} else if len(enforcers) == 0 {
+		return c.submitMutations(ctx, mutations)
+	}
+	defer c.unregisterEnforcers(enforcers)
+	runAll := func(run func(index int, e *enforcer)) {
+		var calls sync.WaitGroup
+		for index, e := range enforcers {
+			calls.Go(func() { run(index, e) })
+		}
+		calls.Wait()
+	}
+	delay, isDone := enforcement.Delay, make(chan struct{})
+	if remaining := getRemainingTime(ctx); remaining > 0 {
+		delay = min(delay, max(remaining/2, forceRoundTimeout))
+	}
+	runningCtx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(delay, func() {
+		defer close(isDone)
+		runAll(func(_ int, e *enforcer) { c.runEnforcer(runningCtx, e, enforcement.Acknowledged, -1) })
+	})
+	results, cause = c.submitMutations(ctx, mutations)
+	if cancel(); !timer.Stop() {
+		<-isDone
+	} else if !slices.ContainsFunc(results, func(result outbox.Result) bool { return result.Err != nil }) {
+		return results, cause
+	}
+	ctx, cancel = withDefaultTimeout(ctx)
+	defer cancel()
+	runAll(func(index int, e *enforcer) { results[index].Err = c.finishEnforcer(ctx, e, results[index].Err) })
+	return results, cause
+}
+
+// registerEnforcers returns one for each unconditional deletion, by its index.
+// It first waits for any forced deletion that could otherwise apply over one of the puts.
+func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutation) (enforcers map[int]*enforcer, err error) {
+	var doubtfulKeys []string
+	c.changeOutbox(func(o *outboxDriver) {
+		for index := range mutations {
+			mutation, running := &mutations[index], c.outbox.enforcers[mutations[index].Key]
+			if mutation.ValueHash.IsZero() && !mutation.IsConditional {
+				if enforcers == nil {
+					enforcers = map[int]*enforcer{}
+				}
+				enforcers[index] = &enforcer{mutation: mutation}
+				c.outbox.enforcers[mutation.Key] = append(running, enforcers[index])
+			} else if !mutation.ValueHash.IsZero() {
+				pending, found := o.FindLastPending(mutation.Key)
+				isDoubtful := len(running) == 0 && found && pending.Write.Tombstone
+				for _, e := range running {
+					e.isSuperseded, isDoubtful = e.isSuperseded || !e.hasSent, isDoubtful || e.hasSent
+				}
+				if isDoubtful {
+					doubtfulKeys = append(doubtfulKeys, mutation.Key)
+				}
+			}
+		}
+	})
+	for _, key := range doubtfulKeys {
+		if err := c.awaitForcedDeletion(ctx, key); err != nil {
+			c.unregisterEnforcers(enforcers)
+			return nil, err
+		}
+	}
+	return enforcers, nil
+}
+
+func (c *Client) unregisterEnforcers(enforcers map[int]*enforcer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, e := range enforcers {
+		key := e.mutation.Key
+		if c.outbox.enforcers[key] = slices.DeleteFunc(c.outbox.enforcers[key], func(other *enforcer) bool { return other == e }); len(c.outbox.enforcers[key]) == 0 {
+			delete(c.outbox.enforcers, key)
+		}
+	}
+}
+
+// awaitForcedDeletion returns once the members show no forced deletion of key that their logs lack.
+func (c *Client) awaitForcedDeletion(ctx context.Context, key string) error {
+	ctx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		cosigners := c.network.current.Load().status.Load().ListCosigners()[0]
+		quorum, request := cosigners.Group.Quorum(), &protocol.ForceRequest{Log: cosigners.Log.ID, Nonce: protocol.GenerateHash(), Key: key}
+		responses := c.network.askMembers(ctx, cosigners, request, func(responses []protocol.ForceResponse) bool {
+			return len(responses) >= quorum && !enforcement.IsPending(responses, quorum)
+		})
+		if !enforcement.IsPending(responses, quorum) && ctx.Err() == nil {
+			return nil
+		} else if wait.Sleep(ctx, forceRetryInterval) != nil {
+			return fmt.Errorf("%w: nothing was written, because an earlier deletion of key %q could replace it", ErrDeletionPending, key)
+		}
+	}
+}
+
+// runEnforcer makes rounds until the deletion has reached target. A negative roundCount sets no limit.
+func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcement.State, roundCount int) {
+	for ; e.deletion.State < target && roundCount != 0 && ctx.Err() == nil; roundCount-- {
+		c.network.status.prefetch(&c.affinity)
+		log := c.network.current.Load()
+		if e.deletion.Log != log.Log {
+			e.deletion = enforcement.Deletion{
+				Log: log.Log, Key: e.mutation.Key, SigningKey: c.options.SigningKey, IsOwner: c.isOwner(),
+				OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
+			}
+		}
+		var ordinary outbox.Status
+		isStopped := false
+		c.changeOutbox(func(o *outboxDriver) {
+			ordinary, _ = o.FindWrite(e.mutation.OperationID)
+			isStopped = e.isSuperseded || c.closed
+			e.hasSent = e.hasSent || (!isStopped && e.deletion.State != enforcement.Unsent)
+		})
+		if isStopped {
+			return
+		}
+		candidates := log.status.Load().ListCosigners()
+		cosigners := candidates[e.failureCount%len(candidates)]
+		quorum, request := cosigners.Group.Quorum(), e.deletion.NewRequest(protocol.GenerateHash(), ordinary.Write.Version)
+		responses := c.network.askMembers(ctx, cosigners, request, func(responses []protocol.ForceResponse) bool { return e.deletion.IsDecided(responses, quorum) })
+		if len(responses) < quorum && ctx.Err() == nil {
+			e.failureCount++
+			c.network.status.checkAfterFailure(ctx)
+		}
+		if isSigned := e.deletion.AddResponses(responses, quorum); !isSigned && e.deletion.State < target && roundCount != 1 {
+			_ = wait.Sleep(ctx, forceRetryInterval) // The loop checks ctx.
+		}
+	}
+}
+
+// finishEnforcer takes the error of the ordinary deletion, and returns that of the call.
+func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, err error) error {
+	switch {
+	case errors.Is(err, ErrUnauthorized), errors.Is(err, ErrClosed):
+		return err
+	case err != nil:
+		c.runEnforcer(ctx, e, enforcement.Acknowledged, maxFinalForceRounds)
+	case e.hasSent: // The forced deletion must not apply after the call, over a later put.
+		c.runEnforcer(ctx, e, enforcement.Finished, -1)
+	}
+	switch state := e.deletion.State; {
+	case !e.hasSent, err == nil && state == enforcement.Finished:
+		return err
+	case err == nil:
+		return fmt.Errorf("%w: key %q is deleted, but a forced copy of the deletion may yet replace a later put", ErrUnknownOutcome, e.mutation.Key)
+	case state == enforcement.Signed:
+		return fmt.Errorf("%w: some aggregators may hold the deletion: %w", ErrUnknownOutcome, err)
+	}
+	return fmt.Errorf("%w: %w", ErrDeletionForced, err)
+}
+
+// askMembers returns the verified responses that arrive before isDecided accepts them, or in time.
+func (n *Network) askMembers(ctx context.Context, cosigners *protocol.Cosigners, request *protocol.ForceRequest, isDecided func([]protocol.ForceResponse) bool) (responses []protocol.ForceResponse) {
+	members, err := n.getNodes(cosigners.Group)
+	if err != nil {
+		return nil
+	}
+	// A late member still gets the request.
+	callCtx, cancel := context.WithTimeout(n.ctx, n.roundTrip.ExtendTimeout(forceRoundTimeout))
+	encoded, arrivals := wire.Encode(request), make(chan *protocol.ForceResponse, len(members))
+	var calls sync.WaitGroup
+	for index, member := range members {
+		calls.Go(func() {
+			response := new(protocol.ForceResponse)
+			if member.CallWire(callCtx, protocol.RouteForce, encoded, response) != nil || cosigners.VerifyForceResponse(request, response, index) != nil {
+				response = nil
+			}
+			arrivals <- response
+		})
+	}
+	go func() { calls.Wait(); cancel() }()
+	for range members {
+		select {
+		case <-ctx.Done():
+			return responses
+		case response := <-arrivals:
+			if response != nil {
+				if responses = append(responses, *response); isDecided(responses) {
+					return responses
+				}
+			}
+		}
+	}
+	return responses
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// censorDeletion makes the servers refuse every deletion of key until stop is called.
+func (c *ownerCluster) censorDeletion(key string) (stop func()) {
+	ctx, cancel := context.WithCancel(c.Context())
+	started := make(chan struct{})
+	var injection sync.WaitGroup
+	injection.Go(func() { // Its error is the cancellation.
+		_, _ = c.cluster.Inject(ctx, devnet.Fault{Kind: devnet.FaultCensorWrite, Key: key, Duration: time.Hour, OnStart: func() { close(started) }})
+	})
+	<-started
+	return func() { cancel(); injection.Wait() }
+}
+
+func (c *ownerCluster) waitForWithheldKey(key string) {
+	testutil.WaitUntil(c.T, commandTimeout, "three aggregators name the key in their metrics", func() bool {
+		count := 0
+		for _, n := range c.cluster.ListNodes(deployment.RoleAggregator) {
+			body, _ := transport.Get(c.Context(), protocol.Endpoint{URL: "http://" + n.GetAdminAddress()}, node.MetricsPath)
+			count += strings.Count(string(body), `tallyrod_withheld_deletion{key="`+key+`"} 1`)
+		}
+		return count >= 3
+	})
+}
+
+func TestProviderThatRefusesADeletionGetsNoConfirmations(t *testing.T) {
+	t.Parallel()
+	for key, command := range map[string]string{"demo/key": "delete demo/key", protocol.RegistrationPrefix + "demo": "publisher revoke demo --config owner.yaml"} {
+		t.Run(strings.Fields(command)[0], func(t *testing.T) {
+			t.Parallel()
+			c := startOwnerCluster(t, 0)
+			c.runWithCode(0, "stolen", "put demo/key")
+			thief, stop := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire, ManualResend: true}), c.censorDeletion(key)
+			defer stop()
+			_, message := c.runWithCode(1, "", command)
+			c.expectContains(message, "the aggregators enforce it")
+			c.waitForWithheldKey(key)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			if item, err := thief.Get(ctx, "demo/key"); err == nil {
+				t.Fatalf("a read of version %d is confirmed", item.Version)
+			}
+			testutil.WaitUntil(t, commandTimeout, "a verdict with write_withheld", func() bool { return strings.Contains(c.runCommand("verdicts"), "write_withheld") })
+			output := c.runCommand("status")
+			c.expectContains(output, `until it deletes key ["`+key+`"]`)
+
+			stop()
+			if item := c.readItem(thief, key); item.Found || item.Version < protocol.MaxForcedSkip/4 {
+				t.Fatalf("key %q is %+v; expected the forced deletion", key, item)
+			}
+			if _, err := thief.Put(t.Context(), "demo/key", []byte("new")); (key == "demo/key") != (err == nil) {
+				t.Fatalf("a later put returned %v", err)
+			}
+			c.runWithCode(0, "", "pending")
+			c.waitUntilConsistent(thief, 0)
+		})
+	}
+}
+
+// The client's earlier put and its ordinary deletion reach the servers after the forced one, or before it.
+func TestForcedDeletionKeepsItsPositionAmongWritesOfAnOutage(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire})
+	_, err := writer.Put(t.Context(), "demo/key", []byte("first"))
+	c.expectNoError(err)
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	runBriefly := func(timeout time.Duration, mutation client.Mutation) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return writer.WriteBatch(ctx, []client.Mutation{mutation})[0].Err
+	}
+	if err := runBriefly(200*time.Millisecond, client.Mutation{Key: "demo/key", Value: []byte("kept")}); !errors.Is(err, client.ErrUnknownOutcome) {
+		t.Fatalf("the put returned %v", err)
+	}
+	if err := runBriefly(4*time.Second, client.Mutation{Key: "demo/key", Delete: true}); !errors.Is(err, client.ErrDeletionForced) {
+		t.Fatalf("the deletion returned %v", err)
+	}
+	if err := runBriefly(time.Second, client.Mutation{Key: "demo/key", Value: []byte("early")}); !errors.Is(err, client.ErrDeletionPending) {
+		t.Fatalf("a put that the forced deletion could replace returned %v", err)
+	}
+	c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	testutil.WaitUntil(t, commandTimeout, "the forced deletion", func() bool { return c.readItem(writer, "demo/key").Version > protocol.MaxForcedSkip/4 })
+	if item := c.readItem(writer, "demo/key"); item.Found {
+		t.Fatalf("the earlier put has replaced the deletion: %+v", item)
+	}
+	status, err := writer.Put(t.Context(), "demo/key", []byte("last"))
+	c.expectNoError(err)
+	_, err = writer.WaitForWrite(t.Context(), status, client.WriteSaved)
+	c.expectNoError(err)
+	c.expectItem(writer, "demo/key", status.Version, "last")
+	for _, write := range writer.ListWrites() {
+		if write.State == client.WritePending {
+			t.Errorf("write %+v stays pending", write)
+		}
+	}
+}
