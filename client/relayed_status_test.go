@@ -35,6 +35,26 @@ func TestHealthySessionCallsOnlyItsServer(t *testing.T) {
 	expectEqual(t, "calls to aggregators and validators", f.countAllCalls(slices.Concat(f.aggregators, f.validators)...), 0)
 }
 
+func TestStatusFollowsACallThatFailsOver(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.relays, f.relaysStatus = true, true })
+	options := client.Options{Store: client.NewMemoryStore(), Confirmation: client.ConfirmationRequire}
+	c := f.newClient(options)
+	f.get(c, "key")
+	expectError(t, c.Close(f.ctx), nil)
+	first := slices.IndexFunc(f.servers, func(server *mockNode) bool { return f.countCalls(protocol.RouteRelayStatus, server) > 0 })
+	f.intercept(func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+		if route == protocol.RouteRelayStatus {
+			return stallCall(ctx, route, answer)
+		}
+		time.Sleep(50 * time.Millisecond) // The status request has been sent by then.
+		return failWith(protocol.CodeUnavailable)(ctx, route, answer)
+	}, f.servers[first])
+	f.restartProcess()
+	f.get(f.newClient(options), "key")
+	expectEqual(t, "status requests to aggregators", f.countCalls(protocol.RouteRelayStatus, f.aggregators...), 0)
+}
+
 // The aggregators refuse the view, so only the status shows the log's end.
 func TestProviderCannotHideTheEndOfItsLog(t *testing.T) {
 	for outcome, expected := range map[string]error{"convicted": client.ErrViolation, "retired": client.ErrRetired} {

@@ -12,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -25,16 +26,19 @@ type statusChecker struct {
 	validity atomic.Pointer[status.Validity]
 	// affinity is that of the latest client that has needed a check. Its connection carries the request.
 	affinity atomic.Pointer[routing.Affinity]
+	// askedProvider got the latest request to the provider.
+	askedProvider atomic.Pointer[routing.Node]
 
 	mutex   sync.Mutex // guards the fields below
 	tracker status.Tracker
 	timer   *time.Timer
-	// finished is closed when the running check ends.
-	finished chan struct{}
+	// checkCtx ends with the running check. It is nil between checks.
+	checkCtx context.Context
+	endCheck context.CancelCauseFunc
 }
 
 func newStatusChecker(n *Network) *statusChecker {
-	s := &statusChecker{network: n, validatorSeed: rand.Uint32(), createdAt: time.Now(), finished: make(chan struct{})}
+	s := &statusChecker{network: n, validatorSeed: rand.Uint32(), createdAt: time.Now()}
 	s.tracker.Config = status.Config{
 		Ledger: &n.genesis.Ledger, GenerateHash: protocol.GenerateHash,
 		GetRoundTrip: func() time.Duration { estimate, _ := n.roundTrip.Get(); return estimate },
@@ -73,26 +77,31 @@ func (w statusWait) wait(ctx context.Context) error {
 func (s *statusChecker) runEvent(event func(now time.Time) *status.Check) (result statusWait) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if result.check = event(time.Now()); result.check != nil && !result.check.IsFinished {
-		result.finished = s.finished
+	result.check = event(time.Now())
+	effects := s.tracker.TakeEffects()
+	if s.checkCtx == nil && len(effects.Requests) > 0 {
+		s.checkCtx, s.endCheck = context.WithCancelCause(context.Background())
+	}
+	if result.check != nil && !result.check.IsFinished {
+		result.finished = s.checkCtx.Done()
 	}
 	if s.tracker.Validity != *s.validity.Load() {
 		s.validity.Store(new(s.tracker.Validity))
 	}
-	effects := s.tracker.TakeEffects()
 	if s.timer != nil && (effects.Finished != nil || effects.TickAfter > 0) {
 		s.timer.Stop()
 	}
 	if effects.Finished != nil {
-		close(s.finished)
-		s.finished = make(chan struct{})
+		s.endCheck(transport.ErrSuperseded)
+		s.checkCtx = nil
 	}
 	if effects.TickAfter > 0 {
 		s.timer = time.AfterFunc(effects.TickAfter, func() { s.update(s.tracker.Tick) })
 	}
 	for _, request := range effects.Requests {
+		checkCtx := s.checkCtx
 		go func() {
-			err := s.performRequest(request)
+			err := s.performRequest(checkCtx, request)
 			s.update(func(now time.Time) { s.tracker.FinishRequest(now, request, err) })
 		}()
 	}
@@ -116,13 +125,25 @@ func (s *statusChecker) isExpired() bool { return s.validity.Load().IsExpired(ti
 
 // awaitRecent returns nil once the status has been checked within the last epoch. The caller has just received a response.
 func (s *statusChecker) awaitRecent(ctx context.Context) error {
-	if !s.validity.Load().IsRenewalDue(time.Now()) || s.runEvent(s.tracker.Renew).wait(ctx) == nil {
+	if !s.validity.Load().IsRenewalDue(time.Now()) || s.runEvent(s.renew).wait(ctx) == nil {
 		return nil
 	}
 	if ctx.Err() != nil {
 		return routing.NewUnavailableError(ctx, nil)
 	}
 	return s.network.ctx.Err()
+}
+
+func (s *statusChecker) renew(now time.Time) *status.Check {
+	check := s.tracker.Renew(now)
+	if asked := s.askedProvider.Load(); asked != nil && asked != s.getProvider() {
+		s.tracker.ChangeProvider()
+	}
+	return check
+}
+
+func (s *statusChecker) getProvider() *routing.Node {
+	return s.network.current.Load().nodeSet.Load().provider.Load().GetCurrentServer(s.affinity.Load())
 }
 
 // start returns a check that fails unless more than a third of the validators prove a status, which it adopts.
@@ -139,17 +160,23 @@ func (s *statusChecker) checkAfterFailure(ctx context.Context) { _ = s.startAfte
 // discardResult makes the next start check again.
 func (s *statusChecker) discardResult() { s.update(func(time.Time) { s.tracker.DiscardResult() }) }
 
-func (s *statusChecker) performRequest(request status.Request) error {
+func (s *statusChecker) performRequest(checkCtx context.Context, request status.Request) error {
 	n, affinity := s.network, s.affinity.Load()
-	ctx, cancel := context.WithTimeout(n.ctx, request.Timeout)
+	parent, supersede := context.WithCancelCause(n.ctx)
+	defer supersede(nil)
+	if request.Source != status.SourceProvider { // Its cancellation could close the connection that carries the calls.
+		defer context.AfterFunc(checkCtx, func() { supersede(context.Cause(checkCtx)) })()
+	}
+	ctx, cancel := context.WithTimeout(parent, request.Timeout)
 	defer cancel()
 	if request.Source == status.SourceValidators {
 		return s.queryValidators(ctx)
 	}
-	log := n.current.Load()
-	relay := log.nodeSet.Load().provider.Load().GetCurrentServer(affinity)
-	if request.Source == status.SourceAggregator {
-		members, err := n.getNodes(log.status.Load().GetCosigners().Group)
+	relay := s.getProvider()
+	if request.Source == status.SourceProvider {
+		s.askedProvider.Store(relay)
+	} else {
+		members, err := n.getNodes(n.current.Load().status.Load().GetCosigners().Group)
 		if err != nil {
 			return err
 		}

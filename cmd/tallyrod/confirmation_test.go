@@ -3,8 +3,6 @@ package main
 import (
 	"context"
 	"net"
-	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -13,7 +11,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
-	"github.com/tallyrod/tallyrod/protocol"
 )
 
 var confirmationPolicies = []string{"require", "wait", "background"}
@@ -53,23 +50,14 @@ func TestReadsContinueUnconfirmedWithTwoAggregatorsDown(t *testing.T) {
 	d.expectContains(message, "the view is not confirmed")
 }
 
-func isValidatorAddress(genesis *protocol.Genesis, address string) bool {
-	return slices.ContainsFunc(genesis.Validators, func(validator protocol.Endpoint) bool { return strings.HasSuffix(validator.URL, "//"+address) })
-}
-
-// countSessionConnections returns the number of connections, besides those of the status check, of a session of 10 confirmed reads,
-// or 0 if the session fails or does not connect to exactly the validators of one check.
+// countSessionConnections returns the number of connections to any node of a session of 10 confirmed reads, or 0 if it fails.
 func countSessionConnections(d *testDirectory) int64 {
 	ctx := d.Context()
 	genesis, err := loadGenesis(d.getPath("client.yaml"), "")
 	testutil.RequireNoError(d.T, err)
-	var connectionCount, validatorCount atomic.Int64
+	var connectionCount atomic.Int64
 	network, err := client.NewNetwork(genesis, client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-		if isValidatorAddress(genesis, address) {
-			validatorCount.Add(1)
-		} else {
-			connectionCount.Add(1)
-		}
+		connectionCount.Add(1)
 		return new(net.Dialer).DialContext(ctx, "tcp", address)
 	}})
 	testutil.RequireNoError(d.T, err)
@@ -82,7 +70,7 @@ func countSessionConnections(d *testDirectory) int64 {
 	for count := 0; count < 10 && err == nil; count++ {
 		_, err = c.Get(ctx, "demo/key")
 	}
-	if c.Close(ctx) != nil || err != nil || validatorCount.Load() != int64(genesis.GetValidatorWitnessCount()) {
+	if c.Close(ctx) != nil || err != nil {
 		return 0
 	}
 	return connectionCount.Load()

@@ -256,12 +256,8 @@ func (c *edgeCluster) checkRoundTrips() {
 	store := client.NewMemoryStore()
 	c.waitForSingleConnection(store, "edge")
 	testutil.WaitUntil(c, commandTimeout, "a returning session takes 3 round trips to its first value and 1 to close", func() bool {
-		var roundTripCount, validatorCount atomic.Int64
+		var roundTripCount atomic.Int64
 		session := c.openClient(client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
-			if isValidatorAddress(c.Genesis, address) { // The status check runs in parallel.
-				validatorCount.Add(1)
-				return transport.DialTCP(ctx, address)
-			}
 			roundTripCount.Add(1)
 			conn, err := transport.DialTCP(ctx, address)
 			return flightCountingConn{conn, new(atomic.Bool), &roundTripCount}, err
@@ -270,7 +266,7 @@ func (c *edgeCluster) checkRoundTrips() {
 		testutil.RequireNoError(c, err)
 		readCount := roundTripCount.Swap(0)
 		testutil.RequireNoError(c, session.Close(c.Context()))
-		return readCount == 3 && roundTripCount.Load() == 1 && validatorCount.Load() == int64(c.Genesis.GetValidatorWitnessCount())
+		return readCount == 3 && roundTripCount.Load() == 1
 	})
 }
 

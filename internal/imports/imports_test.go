@@ -26,7 +26,7 @@ var rules = []struct {
 	{"protocol and verifier stand alone", []string{"protocol", "verify"}, []string{"internal", "client"}},
 	{
 		"cores are pure",
-		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/staging", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session", "internal/client/outbox"},
+		[]string{"protocol", "verify", "internal/contract", "internal/poster", "internal/staging", "internal/ledger/consensus", "internal/aggregator/audit", "internal/client/session", "internal/client/status", "internal/client/outbox"},
 		slices.Concat(inputOutput, nodeOnly),
 	},
 	{

@@ -8,12 +8,16 @@ import (
 )
 
 const (
-	// hedgeDelay is the time after which the next source is asked too, besides the round trips. A relay answers within 600 ms.
-	hedgeDelay, maxHedgeDelay = 750 * time.Millisecond, 1500 * time.Millisecond
-	// requestTimeout bounds a request, besides the round trips.
-	requestTimeout = 2 * time.Second
-	// maxRelayTimeout bounds the age of a status that a relay has held back.
-	maxRelayTimeout = 4 * time.Second
+	// A call that has its response waits urgentHedgeDelay and the round trips for the provider, which answers within 600 ms.
+	urgentHedgeDelay = 750 * time.Millisecond
+	// hedgeDelay bounds that time, and is the time for which an aggregator may be silent.
+	hedgeDelay = 1500 * time.Millisecond
+	// backgroundHedgeDelay applies to the provider otherwise, so that its stall does not move its sessions to the other nodes.
+	backgroundHedgeDelay = 3 * time.Second
+	// validatorTimeout does not include the round trips.
+	validatorTimeout = 2 * time.Second
+	// relayTimeout bounds the age of a status that a relay has held back.
+	relayTimeout = 4 * time.Second
 	// connectionRoundTrips is what TCP, TLS 1.3 and one request take.
 	connectionRoundTrips = 3
 )
@@ -86,9 +90,9 @@ func (t *Tracker) sendRequest(source Source) {
 	check := t.latest
 	check.pendingCount++
 	check.latestRequest++
-	timeout := requestTimeout + connectionRoundTrips*t.GetRoundTrip()
-	if source != SourceValidators {
-		timeout = min(timeout, maxRelayTimeout)
+	timeout := relayTimeout
+	if source == SourceValidators {
+		timeout = validatorTimeout + connectionRoundTrips*t.GetRoundTrip()
 	}
 	t.effects.Requests = append(t.effects.Requests, Request{
 		Check: check, Source: source, Member: check.askedMemberCount, Body: check.request,
@@ -96,9 +100,32 @@ func (t *Tracker) sendRequest(source Source) {
 	})
 }
 
-func (t *Tracker) scheduleHedge(now time.Time) {
-	t.latest.hedgeStart, t.latest.hedgeAge = now, min(hedgeDelay+connectionRoundTrips*t.GetRoundTrip(), maxHedgeDelay)
-	t.effects.TickAfter = t.latest.hedgeAge
+func (c *Check) isInProviderTurn() bool {
+	return !c.IsFinished && c.askedMemberCount == 0 && !c.hasAskedValidators
+}
+
+// ChangeProvider repeats the request of an awaited check once, because the client has moved to another edge or server. That gets no more time.
+func (t *Tracker) ChangeProvider() {
+	if check := t.latest; check != nil && check.isAwaited && check.isInProviderTurn() && check.latestRequest == 1 {
+		t.sendRequest(SourceProvider)
+	}
+}
+
+// awaitCheck lets the check ask other nodes once the provider has been silent for providerDelay.
+func (t *Tracker) awaitCheck(now time.Time, providerDelay time.Duration) *Check {
+	check := t.findReusable(now)
+	if check == nil {
+		check = t.startCheck(now)
+	}
+	if check.isInProviderTurn() && (!check.isAwaited || providerDelay < check.hedgeAge-GetAge(now, check.hedgeStart)) {
+		check.isAwaited = true
+		t.scheduleHedge(now, providerDelay)
+	}
+	return check
+}
+
+func (t *Tracker) scheduleHedge(now time.Time, delay time.Duration) {
+	t.latest.hedgeStart, t.latest.hedgeAge, t.effects.TickAfter = now, delay, delay
 }
 
 // askNextSource skips the aggregators for an epoch after one has reported an outage of the ledger, in which checks are frequent.
@@ -107,7 +134,7 @@ func (t *Tracker) askNextSource(now time.Time) {
 	if check.askedMemberCount < t.GetMemberCount() && GetAge(now, t.outageReportedAt) >= t.Ledger.EpochDuration() {
 		t.sendRequest(SourceAggregator)
 		check.askedMemberCount++
-		t.scheduleHedge(now)
+		t.scheduleHedge(now, hedgeDelay)
 	} else {
 		t.sendRequest(SourceValidators)
 		check.hasAskedValidators = true

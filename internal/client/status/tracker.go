@@ -88,15 +88,7 @@ func (t *Tracker) Prefetch(now time.Time) {
 
 // Start returns the running check, one that has just finished, or else a new one.
 func (t *Tracker) Start(now time.Time) *Check {
-	check := t.findReusable(now)
-	if check == nil {
-		check = t.startCheck(now)
-	}
-	if !check.isAwaited && !check.IsFinished {
-		check.isAwaited = true
-		t.scheduleHedge(now)
-	}
-	return check
+	return t.awaitCheck(now, min(urgentHedgeDelay+connectionRoundTrips*t.GetRoundTrip(), hedgeDelay))
 }
 
 // Renew is for a caller that has just received a response, and so is not offline. It returns the check for which
@@ -105,16 +97,16 @@ func (t *Tracker) Renew(now time.Time) *Check {
 	if !t.Validity.IsRenewalDue(now) {
 		return nil
 	}
-	check := t.Start(now)
+	check := t.awaitCheck(now, backgroundHedgeDelay)
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)
 	} else if t.Validity.IsExpired(now) {
-		return check
+		return t.Start(now)
 	}
 	return nil
 }
 
-// StartAfterFailure is Start after nodes have failed a call. It returns nil above a low rate, because the provider can fail every call.
+// StartAfterFailure is a less urgent Start after nodes have failed a call. It returns nil above a low rate, because the provider can fail every call.
 func (t *Tracker) StartAfterFailure(now time.Time) *Check {
 	if check := t.findReusable(now); check == nil || !check.isAwaited && !check.IsFinished {
 		cost, debt := t.Ledger.EpochDuration()/FailureCheckDivisor, max(t.failureDebt-GetAge(now, t.failureDebtAt), 0)
@@ -123,7 +115,7 @@ func (t *Tracker) StartAfterFailure(now time.Time) *Check {
 		}
 		t.failureDebt, t.failureDebtAt = debt+cost, now
 	}
-	return t.Start(now)
+	return t.awaitCheck(now, backgroundHedgeDelay)
 }
 
 // DiscardResult keeps the latest result from being reused, because a later status is known to exist.

@@ -68,7 +68,7 @@ func TestPrefetchAsksOnlyTheProviderUntilACallWaits(t *testing.T) {
 	h.expect("a new nonce", second.Body != first.Body)
 	h.advance(time.Second)
 	h.expect("the call joins the prefetch", h.Renew(h.now) == second.Check)
-	h.advance(hedgeDelay - 1)
+	h.advance(urgentHedgeDelay - 1)
 	h.expectNoRequest()
 	h.advance(1)
 	h.expectRequest(SourceAggregator, 0)
@@ -79,16 +79,27 @@ func TestSilentSourcesAreHedgedInOrder(t *testing.T) {
 	h.GetRoundTrip = func() time.Duration { return time.Minute }
 	check := h.Start(h.now)
 	provider := h.expectRequest(SourceProvider, 0)
-	h.expect("a bounded timeout", provider.Timeout == maxRelayTimeout)
+	h.expect("a bounded timeout", provider.Timeout == relayTimeout)
 	for member := range 2 {
-		h.advance(maxHedgeDelay)
+		h.advance(hedgeDelay)
 		h.expectRequest(SourceAggregator, member)
 	}
 	h.FinishRequest(h.now, provider, errRefused)
 	h.expectNoRequest() // The second aggregator still has time.
-	h.advance(maxHedgeDelay)
+	h.advance(hedgeDelay)
 	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), errRefused)
 	h.expect("the check waits for the aggregators", !check.IsFinished)
+}
+
+func TestStalledProviderKeepsItsSessionsUntilAResponseWaits(t *testing.T) {
+	h := newHarness(t)
+	h.StartAfterFailure(h.now)
+	h.expectRequest(SourceProvider, 0)
+	h.advance(2 * time.Second)
+	h.expectNoRequest()
+	h.Renew(h.now)
+	h.advance(urgentHedgeDelay)
+	h.expectRequest(SourceAggregator, 0)
 }
 
 func TestDelayedStatusExpiresAnEpochAfterItsNonce(t *testing.T) {

@@ -20,17 +20,18 @@ const EPOCH_MS = 30_000;
 function createChecker(answer: (name: string, scope: Scope) => Promise<void>) {
   const [requests, startedAt, scope] = [[] as string[], Date.now(), new Scope()];
   const ask = (name: string, parent: Scope) => (requests.push(`${name} ${Date.now() - startedAt}`), answer(name, parent));
+  const provider = { url: "provider" };
   const checker = new StatusChecker({
     scope,
     epochMs: EPOCH_MS,
     reuseMs: 1000,
     extendTimeout: (timeoutMs) => timeoutMs,
-    getProvider: () => ({ url: "provider", publicKey: "" }),
+    getProvider: () => ({ ...provider, publicKey: "" }),
     listAggregators: () => ["first", "second"].map((url) => ({ url, publicKey: "" })),
     queryRelay: (parent, { url }) => ask(url, parent),
     queryValidators: (parent) => ask("validators", parent),
   });
-  return { checker, requests, scope };
+  return { checker, requests, scope, provider };
 }
 
 test("a silent provider sends a waiting call to the aggregators, and only then to the validators", (context) =>
@@ -47,6 +48,16 @@ test("a provider's stall of under 3 s sends no check after a failure to other no
     const { checker, requests } = createChecker((_, parent) => parent.sleep(2900));
     await checker.check(false);
     assert.deepEqual(requests, ["provider 0"]);
+  }));
+
+test("a check follows a call that has failed over", (context) =>
+  runInVirtualTime(context, async () => {
+    const { checker, requests, scope, provider } = createChecker((name, parent) => parent.sleep(name === "spare" ? 10 : EPOCH_MS));
+    checker.prefetch();
+    await sleep(1000);
+    provider.url = "spare";
+    await checker.waitUntilRecent(scope);
+    assert.deepEqual(requests, ["provider 0", "spare 1000"]);
   }));
 
 test("a delayed status expires an epoch after its nonce", (context) =>

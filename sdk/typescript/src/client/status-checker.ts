@@ -45,6 +45,8 @@ class Check {
   isAwaited = false;
   /** Is called when a caller no longer waits for the provider alone. */
   endProviderTurn: (() => void) | undefined;
+  /** Repeats the request if the client has moved to another edge or server. */
+  followProvider: (() => void) | undefined;
   readonly result: Promise<void>;
 
   constructor(run: (check: Check) => Promise<void>) {
@@ -54,6 +56,7 @@ class Check {
 
   waitForResult(hedgeDelayMs: number): Promise<void> {
     this.isAwaited = true;
+    this.followProvider?.();
     const timer = setTimeout(() => this.endProviderTurn?.(), hedgeDelayMs);
     return this.result.finally(() => clearTimeout(timer));
   }
@@ -118,13 +121,29 @@ export class StatusChecker {
     const { sources } = this;
     const askRelay = (relay: Endpoint) =>
       scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
-    const first = askRelay(sources.getProvider());
-    let isProven = await Promise.race([isFulfilled(first), new Promise<void>((resolve) => (check.endProviderTurn = resolve))]);
+    const provider = sources.getProvider();
+    const first = askRelay(provider);
+    const requests = [first];
+    let isProven = await new Promise<boolean>((resolve) => {
+      const watchRequest = (request: Promise<void>) =>
+        void request.then(
+          () => resolve(true),
+          () => request === requests.at(-1) && resolve(false),
+        );
+      watchRequest(first);
+      check.endProviderTurn = () => resolve(false);
+      check.followProvider = () => {
+        if (requests.length > 1 || sources.getProvider().url === provider.url) return;
+        const repeated = askRelay(sources.getProvider());
+        requests.push(repeated);
+        watchRequest(repeated);
+      };
+    });
+    check.followProvider = undefined;
     if (!isProven && !check.isAwaited) {
       this.#latest = undefined; // The next check asks the replica that has answered the call.
       return first;
     }
-    const requests = [first];
     for (const aggregator of sources.listAggregators()) {
       // Checks are frequent in an outage of the ledger, so they skip the aggregators for an epoch after one has reported it.
       if (isProven || getAgeMs(this.#outageReportedAt) < sources.epochMs) break;
