@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
@@ -61,7 +62,9 @@ type trial struct {
 type action func(ctx context.Context) error
 
 func (t *trial) runPreparation(ctx context.Context) {
-	t.action, t.err = t.prepare(ctx, t)
+	if t.action, t.err = t.prepare(ctx, t); t.err == nil && t.cheat.Delay > 0 {
+		t.err = wait.Sleep(ctx, t.cheat.Delay)
+	}
 }
 
 func (t *trial) runAction(ctx context.Context) {

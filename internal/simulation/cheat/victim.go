@@ -205,13 +205,32 @@ func (s *targetedSession) readStaleVersion(ctx context.Context, currentVersion u
 // newAction returns the action that runs steps and then has both clients attest, the victim first.
 func (s *targetedSession) newAction(steps action) action {
 	return func(ctx context.Context) error {
-		if err := steps(ctx); s.isSDKRejection(err) {
+		runSteps := steps
+		if s.cheat.KillAfter > 0 {
+			runSteps = func(ctx context.Context) error { return s.runUntilKilled(ctx, steps) }
+		}
+		if err := runSteps(ctx); s.isSDKRejection(err) {
 			s.result.IsVictimProtected, s.protectedVictims, s.victims = true, s.victims, nil
 		} else if err != nil {
 			return err
+		}
+		if s.cheat.KillAfter > 0 {
+			return s.attestAsVictim(ctx, s.honest)
 		}
 		victimErr := s.waitForAttestation(ctx)
 		_, err := s.attestUntilCovered(ctx, s.honest)
 		return errors.Join(victimErr, err)
 	}
+}
+
+// runUntilKilled returns KillAfter after the start of steps, from when the victim sends nothing.
+func (s *targetedSession) runUntilKilled(ctx context.Context, steps action) error {
+	ctx, cancel := context.WithTimeout(ctx, s.cheat.KillAfter)
+	defer cancel()
+	stepsErr := make(chan error, 1)
+	go func() { stepsErr <- steps(ctx) }()
+	<-ctx.Done()
+	s.victim.Disconnect()
+	defer s.victim.RecordKill()
+	return <-stepsErr
 }

@@ -153,6 +153,15 @@ func (c *Client) abandon() {
 	c.generator.recorder.Record(&history.Abandonment{Client: c.ID, LastOperation: c.lastOperation.Load(), ConfirmedOperation: confirmed})
 }
 
+// Disconnect ends all requests of a client with EndpointOverrides for good, as the end of its process would. Call RecordKill once its calls have returned.
+func (c *Client) Disconnect() {
+	c.SDK.Abandon()
+	c.device.network.Close()
+}
+
+// RecordKill records that the client will never attest.
+func (c *Client) RecordKill() { c.abandon() }
+
 // getConfirmedOperation returns 0 between the sessions of an independent client.
 func (c *Client) getConfirmedOperation() uint32 {
 	if c.device != nil {

@@ -207,6 +207,10 @@ type Cheat struct {
 	ForkDelay time.Duration `yaml:"fork_delay"`
 	// DropsDatagrams puts an online victim on a network that silently drops UDP.
 	DropsDatagrams bool `yaml:"drop_datagrams"`
+	// KillAfter is the time from the cheat to the end of an online victim's process.
+	KillAfter time.Duration `yaml:"kill_after"`
+	// Delay is the time from the set-up of an online victim to the cheat.
+	Delay time.Duration `yaml:"delay"`
 	// WithoutReceipts turns off the victim's upload of receipts, so a conviction cannot name the key.
 	WithoutReceipts bool `yaml:"without_receipts"`
 }

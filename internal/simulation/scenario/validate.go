@@ -236,13 +236,18 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.ForkDelay != 0 && (!cheat.DuringFork || cheat.Victim != VictimOnline) {
 		return fmt.Errorf("fork_delay needs during_fork, and victim %s", VictimOnline)
 	}
-	if (cheat.DropsDatagrams || cheat.Confirmation != "") && cheat.Victim != VictimOnline {
-		return fmt.Errorf("drop_datagrams and confirmation need victim %s", VictimOnline)
+	if (cheat.DropsDatagrams || cheat.Confirmation != "" || cheat.KillAfter != 0 || cheat.Delay != 0) && cheat.Victim != VictimOnline {
+		return fmt.Errorf("drop_datagrams, confirmation, kill_after and delay need victim %s", VictimOnline)
+	}
+	if cheat.KillAfter != 0 && cheat.Kind != CheatStaleRead && cheat.Kind != CheatPaddedBranch {
+		return fmt.Errorf("kill_after is set for kind %s; expected %s or %s", cheat.Kind, CheatStaleRead, CheatPaddedBranch)
 	}
 	return cmp.Or(
 		checkChoice("kind", cheat.Kind, cheatKinds...),
 		cheat.Confirmation.Validate(),
 		checkRange("fork_delay", cheat.ForkDelay, 0, 2*protocol.ViewQueryDeadline),
+		checkRange("kill_after", cheat.KillAfter, 0, s.Duration),
+		checkRange("delay", cheat.Delay, 0, s.Duration-cheat.At),
 		checkRange("jitter", cheat.Jitter, 0, s.Duration),
 		checkChoice("target", cheat.Target, TargetHotKey, TargetColdKey, TargetRevokedKey),
 		checkRange("at", cheat.At, 0, s.Duration),
