@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 func newCosigners(log *protocoltest.Log) *protocol.Cosigners {
@@ -47,21 +48,28 @@ func buildConfirmationVectors() (vectors []vector) {
 	return vectors
 }
 
-func buildViewAnswerVectors() (vectors []vector) {
+// buildReportAnswerVectors returns reports with the answer of member 0. The last has another member's signature.
+func buildReportAnswerVectors() (vectors []vector) {
 	for index, status := range []protocol.ViewStatus{protocol.ViewMatched, protocol.ViewUnknown, protocol.ViewConflicting} {
 		log := newLog()
-		view, cosigners := log.Checkpoint(), newCosigners(log)
-		answer := cosigners.SignViewAnswer(view.TreeHead, status, getMemberKey(index/2))
+		cosigners := newCosigners(log)
+		report := &protocol.ViewReport{Log: log.ID, View: log.Checkpoint(), Receipts: [][]byte{wire.Encode(listObservations()[index])}, NeedsForwarding: true}
+		answer := protocol.ReportAnswer{Acknowledgments: []protocol.ReportAcknowledgment{cosigners.AcknowledgeReport(report, 0, status, true, getMemberKey(index/2))}}
 		if status == protocol.ViewMatched {
-			answer.Confirmation = confirmView(log, 0)
+			answer.Acknowledgments[0].Confirmation = confirmView(log, 0)
 		}
 		if status == protocol.ViewConflicting {
 			answer.Evidence = listEvidence()[0].evidence
 		}
-		judged := verifyMessage(fmt.Sprint("status ", index+1), &answer, func(answer *protocol.ViewAnswer) error {
-			return cosigners.VerifyViewAnswer(view.TreeHead, 0, answer)
+		judged := verifyMessage(fmt.Sprint("status ", index+1), &answer, func(answer *protocol.ReportAnswer) error {
+			for _, acknowledgment := range answer.Acknowledgments {
+				if err := cosigners.VerifyReportAcknowledgment(report, &acknowledgment); err != nil {
+					return err
+				}
+			}
+			return nil
 		})
-		judged["query"] = encode(&protocol.ViewQuery{Log: log.ID, View: view, Observations: []protocol.Observation{*listObservations()[index]}})
+		judged["report"] = encode(report)
 		vectors = append(vectors, judged)
 	}
 	return vectors

@@ -25,7 +25,7 @@ func TestCommittedVectorsAreCurrent(t *testing.T) {
 		{"reads", buildReadVectors()}, {"writes", buildWriteVectors()}, {"attestations", buildAttestationVectors()},
 		{"observations", buildObservationVectors()}, {"evidence", buildEvidenceVectors()},
 		{"genesisFiles", buildGenesisVectors()}, {"verdictFiles", buildVerdictFileVectors()}, {"contractStates", buildContractStateVectors()},
-		{"confirmations", buildConfirmationVectors()}, {"viewAnswers", buildViewAnswerVectors()}, {"logStatuses", buildLogStatusVectors()},
+		{"confirmations", buildConfirmationVectors()}, {"reportAnswers", buildReportAnswerVectors()}, {"logStatuses", buildLogStatusVectors()},
 		{"relayedAcknowledgments", buildRelayedAcknowledgmentVectors()}, {"relayedBoundaries", buildRelayedBoundaryVectors()},
 		{"confirmedReads", buildConfirmedReadVectors()}, {"paddedReads", buildPaddedReadVectors()}, {"coveringEpochs", buildCoveringEpochVectors()},
 	})

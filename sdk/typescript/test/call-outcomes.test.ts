@@ -14,7 +14,7 @@ after(() => devnet.stop());
 
 const withoutConfirmations = interceptRequests(async ({ url }, forward) => {
   if (url.includes("/confirmed-")) return concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
-  return /\/(view|confirmation)$/.test(url) ? failRequest() : forward();
+  return /\/(report|confirmation)$/.test(url) ? failRequest() : forward();
 });
 
 /** Gives the copies of a read or a write the response to the first. */

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type AttestationResult, getObservedRecord, MemoryStore } from "../src/index.js";
 import { decode } from "../src/protocol/codec.js";
-import { ViewQuery } from "../src/protocol/confirmation.js";
+import { ViewReport } from "../src/protocol/confirmation.js";
 import { decodeValue, interceptRequests, lengthenEpochs, loadSigner, openTestClient } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 
@@ -53,7 +53,7 @@ test("a response from another branch is rejected, and without uploadReceipts no 
   const receiptCounts = new Set<number>();
   const transport = interceptRequests(({ url, body }, forward) => {
     routes.add(new URL(url).pathname);
-    if (url.endsWith("/view")) receiptCounts.add(decode(ViewQuery, body).observations.length);
+    if (url.endsWith("/report")) receiptCounts.add(decode(ViewReport, body).receipts.length);
     return forward();
   });
   const options = { store, transport, continueAfterViolation: true, uploadReceipts: false };

@@ -3,17 +3,22 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { PolicyEnforcer } from "../src/client/policy.js";
 import { concatBytes } from "../src/protocol/bytes.js";
-import { decode, encode } from "../src/protocol/codec.js";
-import { ViewAnswer } from "../src/protocol/confirmation.js";
+import { Cosigners } from "../src/protocol/confirmation.js";
 import { assembleClient, failRequest, interceptRequests, openTestClient } from "./clients.js";
 import { Devnet } from "./devnet.js";
+import { encodeUnsignedAnswer, removeConfirmations } from "./report-answers.js";
 import { log } from "./vectors.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 test("retries back off, spare the validators and end with their call", (context) =>
   runInVirtualTime(context, async () => {
     const routes: string[] = [];
-    const client = assembleClient(({ url }) => (routes.push(new URL(url).pathname), failRequest()));
+    context.mock.method(Cosigners.prototype, "verifyReportAcknowledgment", () => Promise.resolve());
+    const transport = interceptRequests(({ url }) => {
+      routes.push(new URL(url).pathname);
+      return url.endsWith("/report") ? Promise.resolve(encodeUnsignedAnswer("unknown", 0, 1, 2)) : failRequest();
+    });
+    const client = assembleClient(transport);
     const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
     const view = client.confirmer.addView({ log: log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true }, []);
     await sleep(60_000);
@@ -25,7 +30,7 @@ test("retries back off, spare the validators and end with their call", (context)
     await assert.rejects(call, { reason: "unconfirmed" });
     await sleep(60_000);
     const countRequests = (route: string) => routes.filter((other) => other === `/v1/${route}`).length;
-    assert.deepEqual(["confirmation", "view", "log-status"].map(countRequests), [6, 2 * client.network.getCosigners().group.length, 0]);
+    assert.deepEqual(["confirmation", "report", "log-status"].map(countRequests), [6, 2, 0]);
   }));
 
 test("reads and writes outlast a suspension of cosigning", async (context) => {
@@ -38,8 +43,8 @@ test("reads and writes outlast a suspension of cosigning", async (context) => {
       return concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
     }
     if (url.endsWith("/confirmation")) return ((isSuspended = false), failRequest());
-    if (!url.endsWith("/view") || !isSuspended) return forward();
-    return encode(ViewAnswer, { ...decode(ViewAnswer, await forward()), confirmation: undefined });
+    if (!url.endsWith("/report") || !isSuspended) return forward();
+    return removeConfirmations(await forward());
   });
   const client = await openTestClient(context, devnet, { transport, confirmation: "require" });
   const options = { signal: AbortSignal.timeout(120_000) };

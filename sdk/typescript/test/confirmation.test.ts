@@ -1,26 +1,25 @@
 // Policies, the log's status and the relay, against a devnet whose responses the tests alter. The last test retires its log.
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
-import { queryAggregators } from "../src/client/confirmation-queries.js";
 import { Network, NetworkFacts } from "../src/client/network.js";
 import { SeenVersions } from "../src/client/versions.js";
 import { Scope } from "../src/concurrency/scope.js";
 import { type ClientOptions, MemoryStore, parseGenesis, type TransportRequest } from "../src/index.js";
-import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments, ViewStatus } from "../src/protocol/attestation.js";
+import { Acknowledgment, Attestation, ReceiptUpload, RelayedAcknowledgments } from "../src/protocol/attestation.js";
 import { bytesToHex, concatBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
-import { decode, encode, list, optional, uint } from "../src/protocol/codec.js";
+import { decode, encode, list, optional } from "../src/protocol/codec.js";
 import { Endpoint } from "../src/protocol/configuration.js";
-import { Confirmation, Cosigners, ViewAnswer, ViewQuery, withConfirmation } from "../src/protocol/confirmation.js";
+import { Confirmation, Cosigners, ViewReport, withConfirmation } from "../src/protocol/confirmation.js";
 import { buildStatement } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
-import { TreeHead } from "../src/protocol/merkle.js";
+import { Observation } from "../src/protocol/observation.js";
 import { ReadResponse } from "../src/protocol/receipt.js";
-import { verifySignature } from "../src/protocol/signature.js";
 import { LogStatus, LogStatusProof } from "../src/protocol/status.js";
 import type { Write } from "../src/protocol/write.js";
 import { Nodes } from "../src/routing/nodes.js";
 import {
+  assembleClient,
   catchUnknownOutcome,
   failRequest,
   type Forward,
@@ -32,6 +31,7 @@ import {
   waitForAbort,
 } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
+import { encodeUnsignedAnswer, removeConfirmations } from "./report-answers.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 const devnet = await Devnet.start("--plaintext");
@@ -63,7 +63,7 @@ const WITHHOLDING_PROVIDER = {
   "confirmed-write": withholdConfirmation,
   confirmation: waitForAbort,
 };
-const NO_AGGREGATORS = { ...WITHHOLDING_PROVIDER, view: failRequest };
+const NO_AGGREGATORS = { ...WITHHOLDING_PROVIDER, report: failRequest };
 
 /** Returns a handler with which the validators prove a status that has `fields`. */
 function proveStatus(fields: Partial<LogStatus>) {
@@ -123,7 +123,7 @@ for (const [name, configurationSequence] of Object.entries({ "an invalid confirm
         ),
       "relay/status": stallStatus,
       "log-status": stallStatus,
-      view: (_, forward) => ((wasStatusPending ??= statusSignals[0]?.aborted === false), forward()),
+      report: (_, forward) => ((wasStatusPending ??= statusSignals[0]?.aborted === false), forward()),
     });
     await client.get("demo/key", { signal: context.signal });
     assert.equal(wasStatusPending, true);
@@ -165,7 +165,7 @@ test("without aggregators, results are marked unconfirmed, or fail under require
   assert.equal((await store.listKeys("receipt/")).length, 100);
   routes.length = 0;
   assert.equal((await client.get("demo/key")).confirmed, false);
-  assert.ok(!routes.includes("view"), "the second read waited for the aggregators");
+  assert.ok(!routes.includes("report"), "the second read waited for the aggregators");
   await assert.rejects(client.get("demo/key", { confirmation: "require" }), { code: "unavailable", reason: "unconfirmed" });
   assert.equal(
     (await catchUnknownOutcome(client.put("demo/99", "x", { confirmation: "require", expectedVersion: 0 }))).write.state,
@@ -194,21 +194,20 @@ test("receipts are kept until f + 1 aggregators have them or match their view", 
   await next.attest();
   assert.deepEqual([uploadedKeys, await store.listKeys("receipt/")], [new Set(keys), []]);
 
-  handlers.view = async (_, forward) => encode(ViewAnswer, { ...decode(ViewAnswer, await forward()), confirmation: undefined });
+  handlers.report = async (_, forward) => removeConfirmations(await forward());
   await next.getMany(keys);
   await waitUntil("the bound of the delivered receipts", async () => (await store.listKeys("receipt/")).length === 64);
 });
 
-test("a later view query omits the receipts that f + 1 aggregators have", async (context) => {
+test("a later report omits the receipts that f + 1 aggregators have", async (context) => {
   const uploads = new Set<string>();
-  const view: Handlers[string] = ({ body }) => {
-    const keys = decode(ViewQuery, body).observations.map(({ key }) => key);
-    if (keys.length > 0) uploads.add(keys.join());
-    const answer = { configurationSequence: 0, signature: "00".repeat(64), confirmation: undefined, evidence: undefined };
-    return Promise.resolve(encode(ViewAnswer, { ...answer, status: "unknown", isStatusNormal: true }));
+  const report: Handlers[string] = ({ body }) => {
+    const receipts = decode(ViewReport, body).receipts.map((receipt) => decode(Observation, receipt));
+    uploads.add(receipts.map(({ key }) => key).join());
+    return Promise.resolve(encodeUnsignedAnswer("unknown", 0, 1, 2));
   };
-  context.mock.method(Cosigners.prototype, "verifyViewAnswer", () => Promise.resolve());
-  const { client } = await openWithHandlers(context, { ...WITHHOLDING_PROVIDER, view }, { confirmation: "wait" });
+  context.mock.method(Cosigners.prototype, "verifyReportAcknowledgment", () => Promise.resolve());
+  const { client } = await openWithHandlers(context, { ...WITHHOLDING_PROVIDER, report }, { confirmation: "wait" });
   const keys = ["demo/first", "demo/second", "demo/third"];
   for (const key of keys) await client.get(key);
   assert.deepEqual([...uploads], keys);
@@ -250,7 +249,7 @@ test("under no policy does a session return a value from a log whose status is b
     [{ ...NO_AGGREGATORS, "log-status": proveStatus({ unverified: true }) }, { reason: "unverified" }],
     [
       { ...NO_AGGREGATORS, "log-status": failRequest },
-      { reason: "unconfirmed", message: /neither the aggregators nor the validators/ },
+      { reason: "unconfirmed", message: /neither the aggregators nor the validators|have not acknowledged the report/ },
     ],
   ];
   const checkCase = async ([handlers, expected]: [Handlers, object], options: Partial<ClientOptions>) => {
@@ -315,7 +314,7 @@ test("replaced aggregators neither confirm nor cover for a returning client", as
   const forwardToOldGroup: Handlers[string] = ({ url }, forward) => (url.includes(".test/") ? failRequest() : forward());
   const handlers = {
     "log-status": () => sleep(300).then(proveStatus({ configurations })),
-    view: forwardToOldGroup,
+    report: forwardToOldGroup,
     attest: forwardToOldGroup,
   };
   const openReturningClient = async (provider: Handlers) => {
@@ -419,37 +418,23 @@ test("a confirmation that names an unknown configuration makes the client ask th
   await client.get("demo/key"); // The first call also checks the status.
   [handlers["confirmed-read"], routes.length] = [nameNextConfiguration, 0];
   assert.equal((await client.get("demo/key")).confirmed, true);
-  assert.deepEqual(routes.filter((route) => route === "log-status" || route === "view").slice(0, 2), ["log-status", "view"]);
+  assert.deepEqual(routes.filter((route) => route === "log-status" || route === "report").slice(0, 2), ["log-status", "report"]);
 });
 
-test("with two paused aggregators, only a view query under require lasts until its timeout", async (context) => {
-  const view = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
-  const group = getElement(genesis.log.aggregatorGroups, 0);
-  const answers = new Map<string, Uint8Array>();
-  const transport = interceptRequests(async (request) => answers.get(request.url) ?? waitForAbort(request));
-  const network = new Network(genesis, new Nodes(transport, {}), new Scope());
-  const parts = [genesis.id, network.log.id, encode(uint, 0), encode(TreeHead, view), encode(ViewStatus, "matched")];
-  for (const member of [0, 1]) {
-    const signer = await loadSigner(devnet, `aggregator-${member}/node`);
-    const statement = new Uint8Array(buildStatement("view-answer", ...parts));
-    const signature = bytesToHex(await signer.sign(statement));
-    assert.ok(await verifySignature(signer.publicKey, statement, signature)); // A cached result takes no virtual time.
-    const answer = { configurationSequence: 0, status: "matched", signature, confirmation: undefined, evidence: undefined } as const;
-    answers.set(`${getElement(group, member).url}/v1/view`, encode(ViewAnswer, { ...answer, isStatusNormal: true }));
-  }
-  await runInVirtualTime(context, async () => {
-    const measureQuery = async (isRequired: boolean) => {
-      const startedAt = Date.now();
-      assert.ok((await queryAggregators(network, network.getCosigners(), view, [], isRequired)).isAdopted);
-      return Date.now() - startedAt;
-    };
-    network.nodes.roundTrip.addSample(0);
-    context.mock.method(network.nodes, "orderEndpoints", () => group);
-    assert.deepEqual([await measureQuery(false), await measureQuery(false), await measureQuery(true)], [250, 0, 2000]);
-  });
-});
+test("a waiting call's report is decided once two members are late", (context) =>
+  runInVirtualTime(context, async () => {
+    const { confirmer, network } = assembleClient(waitForAbort);
+    const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
+    confirmer.addView({ log: network.log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true }, []);
+    await sleep(2900);
+    assert.equal(confirmer.lacksQuorum, false);
+    await sleep(200);
+    assert.equal(confirmer.lacksQuorum, true);
+    network.scope.cancel(new Error("the test has ended"));
+    await sleep(10);
+  }));
 
-test("an inflated round trip extends the waits for the relay and for a silent aggregator only within their bounds", (context) =>
+test("an inflated round trip extends the wait for the relay only within its bound", (context) =>
   runInVirtualTime(context, async () => {
     const startedAt = Date.now();
     const requestTimes: number[] = [];
@@ -460,8 +445,7 @@ test("an inflated round trip extends the waits for the relay and for a silent ag
     const network = new Network(genesis, new Nodes(transport, {}), new Scope());
     network.nodes.roundTrip.addSample(2000);
     await assert.rejects(network.callRelay(network.scope, "/v1/relay/attest", new Uint8Array(), 1000));
-    await queryAggregators(network, network.getCosigners(), { size: 1, root: "01".repeat(32), signature: "02".repeat(64) }, []);
-    assert.deepEqual(requestTimes.slice(0, 5), [0, 2000, 3500, 3500, 3500]);
+    assert.deepEqual([requestTimes[0], Date.now() - startedAt], [0, 2000]);
   }));
 
 test("a genesis file that differs only in start_time is named as the cause", async (context) => {
@@ -545,7 +529,7 @@ test("an aggregator that does not know a view gets all its receipts, although it
   };
   const { client } = await openWithHandlers(context, handlers, { confirmation: "background" });
   assert.equal((await client.get("demo/confirmed")).confirmed, true);
-  Object.assign(handlers, { confirmation: waitForAbort, view: waitForAbort });
+  Object.assign(handlers, { confirmation: waitForAbort, report: waitForAbort });
   const keys = Array.from({ length: 70 }, (_, index) => `demo/${index}`);
   await client.getMany(keys);
   await client.close();
@@ -555,7 +539,7 @@ test("an aggregator that does not know a view gets all its receipts, although it
 test("the replaced group's relayed acknowledgments cover in its successor's first epoch", async (context) => {
   const replacements = [0, 1, 2, 3].map((index) => ({ url: `http://aggregator-${index}.test`, publicKey: String(index).repeat(64) }));
   const configurations = [genesis.log, { ...genesis.log, sequence: 1, firstEpoch: 9000, aggregatorGroups: [replacements] }];
-  const handlers = { "log-status": proveStatus({ configurations, decidedEpochs: 9000 }), view: failRequest, attest: failRequest };
+  const handlers = { "log-status": proveStatus({ configurations, decidedEpochs: 9000 }), report: failRequest, attest: failRequest };
   const { client } = await openWithHandlers(context, handlers);
   await client.get("demo/key");
   await assert.doesNotReject(client.attest({ signal: AbortSignal.timeout(2000) }));

@@ -1,10 +1,12 @@
-// The timing of the confirmation steps in virtual time, and the judgment of view answers.
+// The timing of the confirmation steps in virtual time, and the judgment of report answers.
 import assert from "node:assert/strict";
-import { test } from "node:test";
-import { countAnswers, type VerifiedAnswer } from "../src/client/confirmation-queries.js";
+import { test, type TestContext } from "node:test";
+import type { TransportRequest } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
-import { assembleClient, waitForAbort } from "./clients.js";
-import { genesis, log } from "./vectors.js";
+import { Cosigners } from "../src/protocol/confirmation.js";
+import { assembleClient, failRequest, interceptRequests, waitForAbort } from "./clients.js";
+import { encodeUnsignedAnswer } from "./report-answers.js";
+import { log } from "./vectors.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 test("a provider that stalls cannot keep a stream of views from the aggregators for 1.5 s", (context) =>
@@ -20,46 +22,80 @@ test("a provider that stalls cannot keep a stream of views from the aggregators 
     assert.deepEqual(requests, [
       ["/v1/confirmation", 600],
       ["/v1/confirmation", 1200],
-      ["/v1/view", 1350],
+      ["/v1/report", 1350],
     ]);
   }));
 
-test("a view query that no aggregator answers is repeated four times", (context) =>
+const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
+const awaitedView = { log: log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true };
+
+/** Returns a client whose members answer reports with `answer`, and the host and time of each request. */
+function assembleReporter(context: TestContext, answer: (request: TransportRequest) => Promise<Uint8Array>) {
+  context.mock.method(Cosigners.prototype, "verifyReportAcknowledgment", () => Promise.resolve());
+  const requests: { host: string; time: number }[] = [];
+  const transport = interceptRequests((request) => {
+    if (!request.url.endsWith("/report")) return failRequest();
+    requests.push({ host: new URL(request.url).host, time: Date.now() });
+    return answer(request);
+  });
+  const client = assembleClient(transport);
+  // Node's mock timers let a later test lose a timer if this client clears one of its own then.
+  const stop = () => (client.network.scope.cancel(new Error("the test has ended")), sleep(10));
+  return { ...client, requests, stop };
+}
+
+test("a report goes to one member after another, with jittered backoff, until it is signed", (context) =>
   runInVirtualTime(context, async () => {
-    let queryCount = 0;
-    const { confirmer } = assembleClient((request) => ((queryCount += Number(request.url.endsWith("/v1/view"))), waitForAbort(request)));
-    const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
-    confirmer.addView({ log: log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true }, []);
-    await sleep(60_000);
-    assert.equal(queryCount, 5 * getElement(genesis.log.aggregatorGroups, 0).length);
+    const { confirmer, requests, stop } = assembleReporter(context, () =>
+      Date.now() < 120_000 ? failRequest() : Promise.resolve(encodeUnsignedAnswer("unknown", 0, 1, 2)),
+    );
+    confirmer.addView(awaitedView, []);
+    await sleep(180_000);
+    const delays = requests.slice(8).map(({ time }, index) => time - getElement(requests, index + 7).time);
+    assert.ok(delays.every((delay) => delay >= 1999 && delay <= 4001) && new Set(delays).size > 20, delays.join());
+    assert.equal(new Set(requests.slice(0, 4).map(({ host }) => host)).size, 4);
+    assert.equal(requests.filter(({ time }) => time >= 120_000).length, 1);
+    await stop();
   }));
 
-test("one aggregator cannot end a view query without a confirmation", () => {
-  const cosigners = { group: getElement(genesis.log.aggregatorGroups, 0), quorum: 3 };
-  const classifyAnswers = (...answers: Partial<VerifiedAnswer>[]) => {
-    const complete = answers.map((answer, member): VerifiedAnswer => ({
-      member,
-      status: "matched",
-      cosigningMembers: [],
-      hasEvidence: false,
-      ...answer,
+for (const [name, answer, requestCount] of [
+  ["the signatures of a quorum", encodeUnsignedAnswer("unknown", 0, 1, 2), 1],
+  ["the signatures of f + 1 members", encodeUnsignedAnswer("unknown", 0, 1), 2],
+  ["matches without a confirmation", encodeUnsignedAnswer("matched", 0, 1, 2), 2],
+  ["one repeated signature", encodeUnsignedAnswer("conflicting", 0, 0, 0), 4],
+] as const) {
+  test(`a report whose answers have ${name} goes to ${requestCount} of the members`, (context) =>
+    runInVirtualTime(context, async () => {
+      const { confirmer, requests, stop } = assembleReporter(context, () => Promise.resolve(answer));
+      confirmer.addView(awaitedView, []);
+      await sleep(200);
+      assert.equal(requests.length, requestCount);
+      await stop();
     }));
-    const { isComplete, isConfirmed, isConflicting } = countAnswers(cosigners, complete);
-    return isConfirmed ? "confirmed" : isConflicting ? "conflicting" : isComplete ? "ended" : "open";
-  };
-  assert.equal(classifyAnswers({ cosigningMembers: [0, 1, 2] }), "confirmed");
-  assert.equal(classifyAnswers({ cosigningMembers: [0, 1] }, { cosigningMembers: [1, 3] }), "confirmed");
-  assert.equal(classifyAnswers({ cosigningMembers: [0, 1] }, { cosigningMembers: [0, 1] }, {}), "open");
-  assert.equal(classifyAnswers({ cosigningMembers: [0] }, {}, {}), "ended");
-  assert.equal(classifyAnswers({ status: "conflicting", hasEvidence: true }), "open");
-  assert.equal(classifyAnswers({ hasEvidence: true }, {}), "ended");
-  assert.equal(classifyAnswers({ status: "conflicting" }, { status: "conflicting" }), "conflicting");
-});
+}
+
+test("reads pause while a member is silent, whatever the round trip, and a closing client asks every member", (context) =>
+  runInVirtualTime(context, async () => {
+    const { confirmer, network, requests, stop } = assembleReporter(context, waitForAbort);
+    network.nodes.roundTrip.addSample(2000);
+    confirmer.addView(awaitedView, []);
+    await sleep(1000);
+    assert.equal(confirmer.reporter.areReadsPaused, false);
+    await sleep(1000);
+    assert.equal(confirmer.reporter.areReadsPaused, true);
+    confirmer.reporter.startClosing();
+    await sleep(1);
+    assert.deepEqual(
+      requests.map(({ time }) => time),
+      [0, 1500, 2000, 2000, 2000, 2000],
+    );
+    await stop();
+  }));
 
 test("receipts that get status 429 do not keep the later ones from the aggregator", (context) =>
   runInVirtualTime(context, async () => {
     const sentIndexes: number[] = [];
     const { network } = assembleClient(({ body }) => Promise.resolve({ status: sentIndexes.push(...body) === 1 ? 429 : 200, body: [] }));
-    await network.uploadReceipts(getElement(network.getCosigners().group, 0), "/v1/view", [Uint8Array.of(0), Uint8Array.of(1)]);
+    await network.uploadReceipts(getElement(network.getCosigners().group, 0), "/v1/receipts", [Uint8Array.of(0), Uint8Array.of(1)]);
     assert.deepEqual(sentIndexes, [0, 1, 0]);
   }));

@@ -18,8 +18,8 @@ import {
   Cosigners,
   DetachedConfirmation,
   RelayedBoundaries,
-  ViewAnswer,
-  ViewQuery,
+  ReportAnswer,
+  ViewReport,
   withConfirmation,
 } from "../src/protocol/confirmation.js";
 import { ContractState, findCoveringEpoch } from "../src/protocol/contract.js";
@@ -213,10 +213,12 @@ test("the observation of a read with a padded proof has the shortest one", async
   }
 });
 
-test("view queries and answers", async () => {
-  for (const vector of vectors.viewAnswers) {
-    const { view } = decodeHex(ViewQuery, vector.query);
-    await assertSameJudgment(vector, ViewAnswer, (answer) => cosigners.verifyViewAnswer(view, 0, answer));
+test("reports and their answers", async () => {
+  for (const vector of vectors.reportAnswers) {
+    const { view, receipts } = decodeHex(ViewReport, vector.report);
+    await assertSameJudgment(vector, ReportAnswer, ({ acknowledgments }) =>
+      Promise.all(acknowledgments.map((acknowledgment) => cosigners.verifyReportAcknowledgment(view, receipts, acknowledgment))),
+    );
   }
 });
 

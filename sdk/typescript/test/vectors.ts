@@ -47,7 +47,7 @@ interface Vectors {
   genesisFiles: (DocumentVector & { id: Hex })[];
   verdictFiles: (DocumentVector & { name: string; genesisIndex: number; isValid: boolean; toleratedFaultCount: number })[];
   confirmations: (MessageVector & { view: TreeHead })[];
-  viewAnswers: (MessageVector & { query: Hex })[];
+  reportAnswers: (MessageVector & { report: Hex })[];
   logStatuses: (MessageVector & { status: unknown; comparisons: number[] })[];
   relayedAcknowledgments: (MessageVector & { attestation: Hex })[];
   relayedBoundaries: (MessageVector & { nonce: Hex })[];

@@ -219,6 +219,7 @@ export class Client {
       const limits = getLimits(options);
       const expiresAt = performance.now() + (limits.timeoutMs ?? 0);
       scope.cancel(closed);
+      this.#confirmer.reporter.startClosing();
       try {
         await network.scope.run((closing) => this.#attester.linkAndAttest(closing), limits);
       } catch (error) {

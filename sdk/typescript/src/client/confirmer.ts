@@ -5,22 +5,24 @@ import { hasCode, type TallyrodError } from "../errors.js";
 import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
-import { describeError } from "../protocol/check.js";
+import { describeError, getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
+import { DetachedConfirmation } from "../protocol/confirmation.js";
 import type { Checkpoint } from "../protocol/log.js";
-import { isSameHead, type TreeHead } from "../protocol/merkle.js";
+import { computeHead, isSameHead, TreeHead } from "../protocol/merkle.js";
 import { MAX_VIEWS } from "../protocol/receipt.js";
-import { type AnswerSummary, queryAggregators, queryProvider } from "./confirmation-queries.js";
 import { type Context, reportError } from "./context.js";
+import type { Network } from "./network.js";
+import { Report } from "./report.js";
+import { Reporter } from "./reporter.js";
 import { UnconfirmedError } from "./results.js";
 import { type KeptReceipt, unlinkView } from "./session.js";
 
-// The times from the oldest unconfirmed operation to the two queries, if no call waits. The last three total less than 1.5 s.
+// The times from the oldest unconfirmed operation to the provider's query and to the report, if no call waits. The last two total less than 1.5 s.
 const PROVIDER_DELAY_MS = 400;
-const VIEW_QUERY_DELAY_MS = 1150;
+const REPORT_DELAY_MS = 1150;
 const MAX_JITTER_MS = 200;
-const VIEW_QUERY_INTERVAL_MS = 100;
-/** The delays before each repetition of a query that has reached no honest aggregator. */
-const REPEAT_DELAYS_MS = [500, 1000, 2000, 4000];
+const PROVIDER_TIMEOUT_MS = 1500;
 const MAX_RETRY_DELAY_MS = 2000;
 /** The number of receipts at which the client asks the provider without a delay. */
 const URGENT_RECEIPT_COUNT = 256;
@@ -40,33 +42,62 @@ export interface PendingView {
   /** The time of the earliest operation under the view. */
   receivedAt: number;
   providerAt: number;
-  queryAt: number;
+  reportAt: number;
   /** Is called when the steps end, with the error that fails the calls that wait. */
   onEnd: (error?: TallyrodError) => void;
   isAwaited: boolean;
   /** A call under the policy "require" waits for it. */
   isRequired?: boolean;
-  /** A later view stands for it. */
-  isReplaced?: boolean;
+  /** The latest ones. Together they have the receipts that no earlier one has delivered. */
+  reports?: Report[];
   error?: TallyrodError | undefined;
 }
 
+/** Reports whether the provider returns a valid confirmation of `head`. */
+async function queryProvider(network: Network, head: TreeHead): Promise<boolean> {
+  try {
+    const response = await network.callRelay(network.scope, "/v1/confirmation", encode(TreeHead, head), PROVIDER_TIMEOUT_MS);
+    const { view, confirmation } = decode(DetachedConfirmation, response);
+    await network.waitForRecentStatus(network.scope);
+    await network.resolveConfiguration(network.scope, confirmation.configurationSequence);
+    return isSameHead(computeHead(view), head) && (await network.isConfirmed(view, confirmation));
+  } catch {
+    return false;
+  }
+}
+
+function dropReports(view: PendingView): void {
+  for (const report of view.reports ?? []) report.isDropped = true;
+  view.reports = [];
+}
+
+const hasOpenReport = ({ reports }: PendingView) => reports?.some(({ isOpen }) => isOpen);
+
 /** Takes each unconfirmed view to the provider, the aggregators and the validators, until one of them decides it. */
 export class Confirmer {
-  /** Fewer than 2f + 1 aggregators answered the latest view query, and nothing was confirmed since. */
+  /** Fewer than 2f + 1 aggregators signed the latest report, and nothing was confirmed since. */
   lacksQuorum = false;
   /** Is notified when the steps of a view end. */
   readonly changes = new Condition();
+  readonly reporter: Reporter;
   #views: PendingView[] = [];
   /** The sizes of the latest confirmed heads, by root. */
   readonly #confirmedSizes = new BoundedMap<Hex, number>(4 * MAX_VIEWS);
-  #nextQueryAt = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
   readonly #reuseStatus: () => Promise<void>;
 
   constructor(private readonly context: Context) {
     const { network } = context;
     this.#reuseStatus = shareCall(network.checkStatus, network.epochMs * STATUS_REUSE_FRACTION);
+    this.reporter = new Reporter(network, {
+      onAnswer: (report) => runDetached(this.#applyReport(report)),
+      onAttemptEnd: (reports, hasAllFailed) => {
+        // A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
+        const view = hasAllFailed && reports.find(({ isOpen }) => isOpen)?.view;
+        if (view) runDetached(queryProvider(network, view).then((isConfirmed) => isConfirmed && this.confirmViews(view)));
+        this.#startDueQueries();
+      },
+    });
     network.scope.signal.addEventListener("abort", () => clearTimeout(this.#timer));
   }
 
@@ -93,8 +124,8 @@ export class Confirmer {
   ): PendingView {
     const startAt = performance.now() + Math.random() * MAX_JITTER_MS;
     const replaced = this.#extendViews(view.checkpoint, prefixes).filter(({ step }) => step === "ended" || step === "idle");
-    for (const earlier of replaced) earlier.isReplaced = true;
     const idle = replaced.filter(({ step }) => step === "idle");
+    replaced.forEach(dropReports);
     const receipts = [...replaced, view].flatMap((source) => source.receipts);
     const added: PendingView = {
       ...view,
@@ -104,7 +135,7 @@ export class Confirmer {
       step: view.isAwaited || hasAskedProvider ? "provider" : "idle",
       providerAt:
         receipts.length >= URGENT_RECEIPT_COUNT ? 0 : Math.min(startAt + PROVIDER_DELAY_MS, ...idle.map(({ providerAt }) => providerAt)),
-      queryAt: view.isAwaited ? 0 : Math.min(startAt + VIEW_QUERY_DELAY_MS, ...idle.map(({ queryAt }) => queryAt)),
+      reportAt: view.isAwaited ? 0 : Math.min(startAt + REPORT_DELAY_MS, ...idle.map(({ reportAt }) => reportAt)),
     };
     this.#views = [...this.#views.filter((other) => !replaced.includes(other)), added];
     this.#startDueQueries();
@@ -127,9 +158,12 @@ export class Confirmer {
     for (let count = 1; view.step !== "confirmed"; count++) {
       const { session } = await scope.wait(state.load());
       if (session.violation || session.log !== view.log || network.isRetired) return;
-      await scope.sleep(Math.min(250 * 2 ** count, MAX_RETRY_DELAY_MS));
+      const isConfirmed = () => view.step === "confirmed";
+      const timeoutMs = Math.min(250 * 2 ** count, MAX_RETRY_DELAY_MS);
+      if (await isFulfilled(scope.run((delay) => this.changes.waitUntil(delay, isConfirmed), { timeoutMs }))) return;
+      scope.signal.throwIfAborted();
       if (await scope.wait(queryProvider(network, view.checkpoint))) this.confirmViews(view.checkpoint);
-      else if (count > 1 && !(count & (count - 1))) await scope.wait(this.#offerView(view));
+      else if (count > 1 && !(count & (count - 1)) && !hasOpenReport(view)) this.#openReports(view);
       // A later view may have replaced it.
       if (this.isConfirmed(view.checkpoint)) this.#endView(view, "confirmed");
     }
@@ -137,7 +171,10 @@ export class Confirmer {
 
   /** Forgets the ended views under `heads`, whose receipts a covered attestation has offered. */
   releaseViews(heads: TreeHead[]): void {
-    this.#views = this.#views.filter(({ step, extension }) => step !== "ended" || !heads.some((head) => isSameHead(head, extension)));
+    const released = this.#views.filter(({ step, extension }) => step === "ended" && heads.some((head) => isSameHead(head, extension)));
+    released.forEach(dropReports);
+    this.#views = this.#views.filter((view) => !released.includes(view));
+    this.reporter.changes.notifyAll();
   }
 
   /** Returns the views that `head` is proven to extend, and records that in them. */
@@ -150,14 +187,15 @@ export class Confirmer {
 
   #startDueQueries(): void {
     clearTimeout(this.#timer);
+    this.#timer = undefined;
     if (this.context.network.scope.signal.aborted) return;
     const now = performance.now();
-    const mayQuery = now >= this.#nextQueryAt;
+    // Views wait for the running attempt, so that linked ones share a report.
+    const mayQuery = !this.reporter.isBusy;
     let wakeAt = Infinity;
     for (const view of this.#views.filter(({ step }) => step === "idle" || step === "provider")) {
-      if (mayQuery && now >= view.queryAt) {
+      if (mayQuery && now >= view.reportAt) {
         view.step = "aggregators";
-        this.#nextQueryAt = now + VIEW_QUERY_INTERVAL_MS;
         runDetached(this.#askAggregators(view));
         continue;
       }
@@ -165,14 +203,14 @@ export class Confirmer {
         view.step = "provider";
         runDetached(this.#askProvider(view));
       }
-      wakeAt = Math.min(wakeAt, Math.max(view.queryAt, this.#nextQueryAt), view.step === "idle" ? view.providerAt : Infinity);
+      wakeAt = Math.min(wakeAt, mayQuery ? view.reportAt : Infinity, view.step === "idle" ? view.providerAt : Infinity);
     }
     if (wakeAt < Infinity) this.#timer = setTimeout(() => this.#startDueQueries(), Math.ceil(wakeAt - now));
   }
 
   async #askProvider(view: PendingView): Promise<void> {
     if (await queryProvider(this.context.network, view.checkpoint)) return this.confirmViews(view.checkpoint);
-    view.queryAt = 0;
+    view.reportAt = 0;
     this.#startDueQueries();
   }
 
@@ -180,19 +218,21 @@ export class Confirmer {
     const { network, options } = this.context;
     if (view.log !== network.log.id) return this.#endView(view, "ended");
     const { sequence } = network.getCosigners();
-    const summary = await this.#offerView(view);
-    if (!network.findTrustedConfiguration(sequence) && !summary.hasEvidence) return this.#askAggregators(view);
+    const reports = this.#openReports(view);
+    await this.reporter.changes.waitUntil(network.scope, () => reports.every(({ isOpen, isDecided }) => !isOpen || isDecided));
+    for (const report of reports) await this.#applyReport(report);
     if (view.step === "confirmed") return;
-    this.lacksQuorum = !summary.hasQuorum;
-    if (!summary.hasReceipts) runDetached(this.#repeatQuery(view));
-    if (summary.isConflicting || summary.hasEvidence) return this.#endView(view, "ended");
+    const first = getElement(reports, 0);
+    if ((first.isDropped || !network.findTrustedConfiguration(sequence)) && !first.hasEvidence) return this.#askAggregators(view);
+    this.lacksQuorum = !first.hasQuorum;
+    if (reports.some((report) => report.hasEvidence || report.hasHonestMember(report.conflicting))) return this.#endView(view, "ended");
 
     const statusError = await this.#reuseStatus()
       .catch(network.checkStatus)
       .catch((error: unknown) => error);
     let error: TallyrodError | undefined;
     if (sequence !== network.getCosigners().sequence) return this.#askAggregators(view);
-    if (statusError && !summary.isAdopted) {
+    if (statusError && !first.hasHonestMember(first.signed)) {
       error = hasCode(statusError, "invalid")
         ? statusError
         : new UnconfirmedError("unconfirmed", `neither the aggregators nor the validators answer: ${describeError(statusError)}`);
@@ -202,51 +242,53 @@ export class Confirmer {
     this.#endView(view, "ended", error);
   }
 
-  /** Gives `view` and its receipts to the aggregators in force, and records what their answers show. */
-  async #offerView(view: PendingView): Promise<AnswerSummary> {
-    const { network, state } = this.context;
+  /** Gives `view`, and the receipts that no earlier report has delivered, to the aggregators in force. */
+  #openReports(view: PendingView): Report[] {
+    const { network } = this.context;
     const cosigners = network.getCosigners();
-    // A view inherits the receipts of the ended ones, so every read would otherwise upload those again.
-    const offered = view.receipts.filter(({ deliveredSequence }) => deliveredSequence !== cosigners.sequence);
-    const summary = await queryAggregators(
-      network,
-      cosigners,
-      view.checkpoint,
-      offered.map(({ observation }) => observation),
-      view.isRequired,
-    );
-    if (summary.hasReceipts || summary.isConfirmed) for (const receipt of offered) receipt.deliveredSequence = cosigners.sequence;
-    if (summary.isAdopted || summary.isConfirmed) await network.waitForRecentStatus(network.scope);
-    if (!network.findTrustedConfiguration(cosigners.sequence)) summary.isConfirmed = summary.isConflicting = false;
-    if (summary.hasEvidence) state.setViolation(view.log, "an aggregator holds valid evidence against it");
-    if (summary.isConflicting) {
-      state.setViolation(
-        view.log,
-        `more than f aggregators report that its checkpoint of size ${view.checkpoint.size} conflicts with its log`,
-      );
-      state
-        .update(({ session }) => session.log === view.log && unlinkView(session, view.checkpoint))
-        .catch((error: unknown) => reportError(this.context, error));
-    }
-    if (summary.isConfirmed) this.confirmViews(view.checkpoint);
-    return summary;
+    const unreported = view.receipts.filter(({ reportedSequence }) => reportedSequence !== cosigners.sequence);
+    const chunks = unreported.length > 0 ? splitIntoChunks(unreported, MAX_UPLOADED_RECEIPTS) : [[]];
+    const reports = chunks.map((receipts) => new Report(cosigners, view.checkpoint, receipts, view.isAwaited, view.isRequired));
+    dropReports(view);
+    view.reports = reports;
+    this.reporter.addReports(reports);
+    // The repeats of an ended view move to the members that replace these.
+    const reopenIfReplaced = () => {
+      const isLive = view.reports === reports && view.step === "ended" && view.log === network.log.id;
+      if (isLive && reports.some(({ isDelivered }) => !isDelivered)) this.#openReports(view);
+    };
+    runDetached(this.reporter.changes.waitUntil(network.scope, () => !reports.some(({ isOpen }) => isOpen)).then(reopenIfReplaced));
+    return reports;
   }
 
-  /** Keeps a short overload or loss of signal from delaying a conviction until the attestation. No call waits for it. */
-  async #repeatQuery(view: PendingView): Promise<void> {
-    const { network } = this.context;
-    for (const delayMs of REPEAT_DELAYS_MS) {
-      await network.scope.sleep(delayMs);
-      if (view.step === "confirmed" || view.isReplaced || view.log !== network.log.id) return;
-      const summary = await this.#offerView(view);
-      if (summary.hasReceipts || summary.isConfirmed) return this.#removeUnusedReceipts();
+  /** Records what the answers to `report` show. Replaced members may all be faulty, so their signatures need a recent status. */
+  async #applyReport(report: Report): Promise<void> {
+    const { network, state } = this.context;
+    const { cosigners, view } = report;
+    const logId = cosigners.log.id;
+    if (report.hasEvidence) state.setViolation(logId, "an aggregator holds valid evidence against it");
+    if (report.isDelivered) {
+      // Receipts that too few members keep stay for the attestation.
+      const isKept = report.hasHonestMember(report.keeping);
+      for (const receipt of report.receipts) [receipt.reportedSequence, receipt.isDelivered] = [cosigners.sequence, isKept];
+      this.#removeUnusedReceipts();
     }
+    if (!report.isConfirmed && !report.hasHonestMember(report.conflicting)) return;
+    await network.waitForRecentStatus(network.scope);
+    if (!network.findTrustedConfiguration(cosigners.sequence)) return;
+    if (report.isConfirmed) return this.confirmViews(view);
+    state.setViolation(logId, `more than f aggregators report that its checkpoint of size ${view.size} conflicts with its log`);
+    state
+      .update(({ session }) => session.log === logId && unlinkView(session, view))
+      .catch((error: unknown) => reportError(this.context, error));
   }
 
   #endView(view: PendingView, step: "ended" | "confirmed", error?: TallyrodError): void {
     if (view.step === "confirmed") return;
     Object.assign(view, { step, error });
+    if (step === "confirmed") dropReports(view);
     view.onEnd(error);
+    this.reporter.changes.notifyAll();
     this.#removeUnusedReceipts();
     this.changes.notifyAll();
   }
@@ -255,11 +297,13 @@ export class Confirmer {
   #removeUnusedReceipts(): void {
     const ended = this.#views.filter(({ step }) => step === "ended");
     const removed = this.#views.filter(({ step }) => step === "confirmed").flatMap(({ receipts }) => receipts);
-    const delivered = ended.flatMap(({ receipts }) => receipts.filter(({ deliveredSequence }) => deliveredSequence !== undefined));
+    const delivered = ended.flatMap(({ receipts }) => receipts.filter(({ isDelivered }) => isDelivered));
     const evicted = new Set(delivered.slice(0, -MAX_UPLOADED_RECEIPTS));
     for (const view of ended) view.receipts = view.receipts.filter((receipt) => !evicted.has(receipt));
     removed.push(...evicted);
-    this.#views = this.#views.filter(({ step, receipts }) => step !== "confirmed" && (step !== "ended" || receipts.length > 0));
+    this.#views = this.#views.filter(
+      (view) => view.step !== "confirmed" && (view.step !== "ended" || view.receipts.length > 0 || hasOpenReport(view)),
+    );
     // After a failure, the receipts are deleted with their attestation.
     if (removed.length > 0)
       runDetached(this.context.state.update((_, changes) => removed.forEach(({ storeKey }) => changes.set(storeKey, undefined))));

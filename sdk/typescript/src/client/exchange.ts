@@ -1,6 +1,6 @@
 import type { Scope } from "../concurrency/scope.js";
 import { Semaphore } from "../concurrency/semaphore.js";
-import { TallyrodError } from "../errors.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import { describeError, isFulfilled, tryCall } from "../protocol/check.js";
 import { type Codec, decode } from "../protocol/codec.js";
 import { type Confirmation, withConfirmation } from "../protocol/confirmation.js";
@@ -75,7 +75,7 @@ export class Exchanger {
   readonly #edgeFinder: EdgeFinder;
 
   constructor(
-    private readonly context: Context,
+    readonly context: Context,
     private readonly confirmer: Confirmer,
     private readonly enforcer: PolicyEnforcer,
     private readonly onUnattested: () => void,
@@ -115,10 +115,24 @@ export class Exchanger {
     prepare: (views: View[], log: Log) => Exchange<Response>,
   ): Promise<ExchangeResult<Response>> {
     return retryIfReconfigured(async () => {
+      if (call.policy === "require" && !call.isWrite && this.confirmer.reporter.areReadsPaused) await this.#waitForReports(call.scope);
       // A call that waits for its confirmation holds no slot.
       const finish = await this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
       return finish();
     });
+  }
+
+  async #waitForReports(scope: Scope): Promise<void> {
+    const { reporter } = this.confirmer;
+    await this.loadSession(scope);
+    await reporter.changes
+      .waitUntil(scope, () => !reporter.areReadsPaused)
+      .catch((error: unknown) => {
+        if (!hasCode(error, "unavailable")) throw error;
+        throw new UnconfirmedError("unconfirmed", "the aggregators have not acknowledged the report of an earlier response", {
+          cause: error,
+        });
+      });
   }
 
   #isUsable(session: Session): boolean {

@@ -84,8 +84,6 @@ export class Network {
   configurations: LogConfiguration[];
   /** The directory's latest log. */
   log: Log;
-  /** Until this time, a view query does not wait for the aggregators that an earlier one found down. */
-  quorumOutageEndsAt = 0;
   #epoch = 0;
   readonly #watchers = new Set<Scope>();
   readonly #progress = new BoundedMap<Hex, Progress>(16);

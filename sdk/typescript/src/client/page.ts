@@ -2,11 +2,11 @@ import { runDetached } from "../concurrency/scope.js";
 import { Attestation, MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
 import { encode } from "../protocol/codec.js";
 import { type Endpoint, selectGroup } from "../protocol/configuration.js";
-import { ViewQuery } from "../protocol/confirmation.js";
 import { FETCH_OPTIONS } from "../routing/transport.js";
 import type { Attester } from "./attester.js";
 import type { Confirmer } from "./confirmer.js";
 import type { Context } from "./context.js";
+import { Report } from "./report.js";
 
 /** The browser's quota for the bodies of a page's keepalive requests. */
 const KEEPALIVE_QUOTA_BYTES = 64 << 10;
@@ -38,17 +38,13 @@ function sendKeepaliveRequests({ state, network }: Context, confirmer: Confirmer
       );
     }
   }
-  const { group } = network.getCosigners();
-  for (const { log, checkpoint, receipts } of confirmer.listViews().reverse()) {
+  const cosigners = network.getCosigners();
+  const { group } = cosigners;
+  for (const { checkpoint, receipts } of confirmer.listViews().reverse()) {
     for (let count = Math.min(receipts.length, MAX_UPLOADED_RECEIPTS); count > 0; count--) {
-      const body = encode(ViewQuery, {
-        log,
-        view: checkpoint,
-        observations: receipts.slice(-count).map(({ observation }) => observation),
-        omitsEvidence: true,
-      });
+      const body = new Report(cosigners, checkpoint, receipts.slice(-count)).encodeRequest(false, true);
       if (body.length * group.length > remainingBytes) continue;
-      sendToAll(group, "/v1/view", body);
+      sendToAll(group, "/v1/report", body);
       break;
     }
   }

@@ -158,8 +158,10 @@ export async function listReceiptKeys(store: Store, { firstNumber, endNumber }: 
 export interface KeptReceipt {
   observation: Observation;
   storeKey: string;
-  /** The sequence of the configuration in which f + 1 aggregators have it or do not need it. */
-  deliveredSequence?: number;
+  /** The sequence of the configuration to which a report has delivered it. */
+  reportedSequence?: number;
+  /** f + 1 aggregators keep it or do not need it. */
+  isDelivered?: boolean;
 }
 
 /** Stores `observation` until its view is confirmed or its attestation is covered. */

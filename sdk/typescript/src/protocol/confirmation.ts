@@ -1,10 +1,10 @@
 import { EpochResponse, MAX_UPLOADED_RECEIPTS, ViewStatus } from "./attestation.js";
 import type { Hex } from "./bytes.js";
 import { check, getElement } from "./check.js";
-import { bool, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
+import { bool, bytes, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
 import { type Endpoint, getQuorum, type LogConfiguration, MAX_GROUP_SIZE } from "./configuration.js";
 import { Evidence } from "./evidence.js";
-import { buildStatement, hashHex, Prefix } from "./hash.js";
+import { buildStatement, hashBytes, hashHex, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
 import { type MemberReadRequest, type MemberReadResponse, RecordClaim } from "./member-read.js";
 import {
@@ -18,7 +18,6 @@ import {
   MAX_TREE_SIZE,
   TreeHead,
 } from "./merkle.js";
-import { Observation } from "./observation.js";
 import { verifySignature } from "./signature.js";
 import { Key } from "./write.js";
 
@@ -42,24 +41,23 @@ export function withConfirmation<T>(receipt: Codec<T>): Codec<T & { confirmation
   return merge(receipt, struct({ confirmation: optional(Confirmation) }));
 }
 
-/** Gives an aggregator a view for which the provider has sent no confirmation. */
-export const ViewQuery = struct({
-  log: hash,
-  view: Checkpoint,
-  observations: list(Observation, MAX_UPLOADED_RECEIPTS),
-  omitsEvidence: bool,
-});
+const EncodedReceipts = list(bytes(64 << 10), MAX_UPLOADED_RECEIPTS);
 
-/** An aggregator's statement that it has adopted a view. The signature covers the view and the first two fields. */
-export const ViewAnswer = struct({
-  configurationSequence: uint,
+/** Gives the aggregators a view for which the provider has sent no confirmation, and encoded observations under it. */
+export const ViewReport = struct({ log: hash, view: Checkpoint, receipts: EncodedReceipts, needsForwarding: bool, omitsEvidence: bool });
+
+/** A member's statement that it has synced the view of a report, and compared each receipt with its log. */
+export const ReportAcknowledgment = struct({
+  member: uint,
   status: ViewStatus,
+  keepsReceipts: bool,
   signature,
   confirmation: optional(DetachedConfirmation),
-  evidence: optional(Evidence),
-  isStatusNormal: bool,
 });
-export type ViewAnswer = Infer<typeof ViewAnswer>;
+export type ReportAcknowledgment = Infer<typeof ReportAcknowledgment>;
+
+/** The acknowledgments of the member that received a report and of its peers, and that member's evidence. */
+export const ReportAnswer = struct({ acknowledgments: list(ReportAcknowledgment, MAX_GROUP_SIZE), evidence: optional(Evidence) });
 
 /** The response of `/v1/relay/boundary`. `path` leads from the client's nonce to the root that each member signs. */
 export const RelayedBoundaries = struct({
@@ -105,10 +103,13 @@ export class Cosigners {
     return this.verifyConfirmation(view, confirmation);
   }
 
-  /** Checks the signed part of the answer of `member`. */
-  async verifyViewAnswer(view: TreeHead, member: number, { configurationSequence, status, signature }: ViewAnswer): Promise<void> {
-    this.#checkSequence(configurationSequence);
-    await this.#verifyStatement(member, signature, "view-answer", encode(TreeHead, view), encode(ViewStatus, status));
+  /** Checks the signature of an acknowledgment. That of a matched view does not cover the receipts. */
+  async verifyReportAcknowledgment(view: TreeHead, receipts: Uint8Array[], acknowledgment: ReportAcknowledgment): Promise<void> {
+    const { member, status, keepsReceipts, signature } = acknowledgment;
+    const parts = [encode(TreeHead, view), encode(ViewStatus, status)];
+    if (status === "matched") return this.#verifyStatement(member, signature, "view-answer", ...parts);
+    const receiptsHash = hashBytes(encode(EncodedReceipts, receipts));
+    return this.#verifyStatement(member, signature, "report-answer", ...parts, receiptsHash, encode(bool, keepsReceipts));
   }
 
   /** Checks that `member` has signed the claims of the response for the request. */

@@ -1,0 +1,50 @@
+# Reports of unconfirmed views
+
+## Problem
+
+A provider that withheld its log or its confirmations could turn its clients against the aggregators. Each unconfirmed read asked one member and then all,
+each twice (the view, then the receipts): up to 8 requests and 4 handshakes. Queries of one client overlapped, had no jitter, and stopped after four repeats.
+The hedging was in the SDKs' drivers, so the simulator ran a model of it, and never saw these rules.
+
+## Design
+
+One request carries the view and its receipts to one member. That member compares the receipts with its log, adopts the view, and forwards the report to its peers.
+It returns their signatures, or 2f + 1 cosignatures if it has them. The session core selects the member and decides every repeat.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| When is a report delivered? | f + 1 signatures | Not enough; see below. 2f + 1, or f + 1 that keep the receipts once f + 1 members have answered themselves or all were asked |
+| What does a peer sign? | The view | The view and the hash of the receipts. Otherwise a faulty member forwards the view alone, and the victim leaves without a conviction that names its key. A matched view needs no receipts, so its signature is cached |
+| To whom is it forwarded? | f peers and a hedge; all | All, and the member answers after 2f. It needs no hedging loop, and it replaces the gossip of these receipts, which dropped what exceeded its budget |
+| Does the member verify its peers' signatures? | Yes; no | No. The client does, and goes to the next member if too few are valid |
+| What if the budget for kept receipts is spent? | Refuse, so every client repeats; sign "compared, not kept" | Sign. A receipt that misses a confirmed write convicts on arrival, without budget. The others stay with the client for its attestation |
+| What ends an attempt? | Cancel it at a timeout | It only becomes late. A canceled request can never finish on a slow uplink, and the timeout cannot follow the measured round trip, which the provider inflates |
+| Do views wait for the attempt in flight? | Yes | Yes, and then go together. So a client has one attempt in flight, and a gateway with many unlinked views is not limited to one for each round trip |
+
+### f + 1 signatures are not enough
+
+With f = 1, the provider withholds its log from honest member A, and member B is faulty. The victim reports to B, which forwards only to A.
+A lacks the revocation, so the receipt contradicts nothing there. If A's budget is spent, it does not keep the receipt either. The victim has f + 1 signatures and stops.
+Any 2f + 1 members include an honest one that has cosigned the revocation. Two such sets also share an honest member, where the receipts of two unconfirmed branches meet.
+
+### One member must not end the wait for a confirmation
+
+A faulty member can return its peers' `matched` without their cosignatures. So a waiting call asks f + 1 members itself, unless f + 1 have signed that they lack the view.
+The cost: with two members paused, a session's first call under `wait` takes up to 3 s, where hedging to all took about 0.5 s.
+
+### Paused reads need the provider too
+
+Under `require`, reads pause while a report has had no f + 1 signatures for 1 s. A client that can reach no aggregator would then never read again, although the provider has recovered:
+only a later response could confirm the view, and reads are paused. So each repeat after the first round also asks the provider for that view's confirmation.
+
+## Wrong guesses
+
+- An attempt after a failure takes at most 64 receipts, oldest first. A report that every member refused then starved the ones behind it, and a call with 128 receipts waited until its deadline.
+  Moving attempted reports to the back fixed that, and made two reports alternate so that each saw only two of the four members. Each report now remembers which members it has asked.
+- The first handler held one of 8,192 slots for the whole report, including its wait for the replay and the peers. Cheap reports could have kept a victim out, as view queries once did. Only the comparison of receipts holds a slot.
+- The comparison waited up to 500 ms for a checkpoint, for each receipt. With the receipts ahead of the view, a provider that withholds checkpoints could have delayed a report by 32 s. The wait is now once for each upload.
+
+## One conviction for one cheat
+
+Evidence without receipts used to wait 100 ms for them, which is less than many round trips. A reported view now needs no wait, because its receipts come first.
+Any other view waits 1 s, since its receipts follow an acknowledgment. Cosigning stops at once in both cases.

@@ -1,0 +1,111 @@
+import { isFulfilled } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
+import { type Cosigners, ReportAnswer, ViewReport } from "../protocol/confirmation.js";
+import { verifyEvidence } from "../protocol/evidence.js";
+import type { Checkpoint } from "../protocol/log.js";
+import { Observation } from "../protocol/observation.js";
+import type { KeptReceipt } from "./session.js";
+
+/** One view with at most 64 receipts, and what the members of one configuration have answered to it. */
+export class Report {
+  /** The members whose valid acknowledgment has each property. `cosigning` have cosigned an extension of the view. */
+  readonly signed = new Set<number>();
+  readonly unmatched = new Set<number>();
+  readonly conflicting = new Set<number>();
+  readonly keeping = new Set<number>();
+  readonly cosigning = new Set<number>();
+  /** `answered` have returned an answer themselves. `awaited` also has the late ones, and `finished` also those that failed. */
+  readonly answered = new Set<number>();
+  readonly awaited = new Set<number>();
+  readonly finished = new Set<number>();
+  /** The members that were asked since all last were. */
+  readonly round = new Set<number>();
+  hasEvidence = false;
+  /** Ends the repeats. Answers in flight still count as confirmations and as evidence. */
+  isDropped = false;
+
+  /** `isAwaited` says that a call waits for the view, and `isRequired` that one has the policy "require". */
+  constructor(
+    readonly cosigners: Cosigners,
+    readonly view: Checkpoint,
+    readonly receipts: KeptReceipt[],
+    readonly isAwaited = false,
+    readonly isRequired = false,
+  ) {}
+
+  /** Reports whether `members` has f + 1. */
+  hasHonestMember(members: Set<number>): boolean {
+    return members.size > this.cosigners.group.length - this.cosigners.quorum;
+  }
+
+  get isConfirmed(): boolean {
+    return this.cosigning.size >= this.cosigners.quorum;
+  }
+
+  get hasQuorum(): boolean {
+    return this.signed.size >= this.cosigners.quorum;
+  }
+
+  /**
+   * Whether the audit has all that it needs. Any 2f + 1 members include an honest one that holds each confirmed write, and two
+   * such sets share one. Fewer must keep the receipts, and count only if no faulty member can have held back the forwarding.
+   */
+  get isDelivered(): boolean {
+    return (
+      this.isConfirmed ||
+      this.hasQuorum ||
+      (this.hasHonestMember(this.keeping) && (this.hasHonestMember(this.answered) || this.#hasAskedAll))
+    );
+  }
+
+  /** Whether calls need wait for no further member. One member alone could withhold a confirmation. */
+  get isDecided(): boolean {
+    const lacksView = this.hasHonestMember(this.unmatched) && this.hasQuorum;
+    return this.isConfirmed || lacksView || this.#hasAskedAll || [this.conflicting, this.awaited].some((set) => this.hasHonestMember(set));
+  }
+
+  /** Whether the report goes to another member. Members that cannot reach each other return only their own cosignatures. */
+  get isOpen(): boolean {
+    const { group, quorum } = this.cosigners;
+    const possibleCount = group.filter((_, member) => this.cosigning.has(member) || !this.finished.has(member)).length;
+    const mayBeConfirmed = this.isRequired && this.cosigning.size > 0 && possibleCount >= quorum;
+    return !this.isDropped && !this.isConfirmed && (!this.isDelivered || (this.isAwaited && !this.isDecided) || mayBeConfirmed);
+  }
+
+  get #hasAskedAll(): boolean {
+    return this.finished.size === this.cosigners.group.length;
+  }
+
+  encodeRequest(needsForwarding: boolean, omitsEvidence = false): Uint8Array<ArrayBuffer> {
+    const { cosigners, view } = this;
+    return encode(ViewReport, { log: cosigners.log.id, view, receipts: this.#encodeReceipts(), needsForwarding, omitsEvidence });
+  }
+
+  /** Records the response of `sender`. Invalid acknowledgments, cosignatures and evidence count as absent. */
+  async addAnswer(sender: number, response: Uint8Array): Promise<void> {
+    const { cosigners, view } = this;
+    const { acknowledgments, evidence } = decode(ReportAnswer, response);
+    const receipts = this.#encodeReceipts();
+    const verify = async (acknowledgment: (typeof acknowledgments)[number]) => {
+      if (!(await isFulfilled(cosigners.verifyReportAcknowledgment(view, receipts, acknowledgment)))) return [];
+      const { confirmation } = acknowledgment;
+      const cosigning = confirmation ? await cosigners.verifyDetachedConfirmation(view, confirmation).catch(() => []) : [];
+      return [{ ...acknowledgment, cosigning }];
+    };
+    const valid = (await Promise.all(acknowledgments.map(verify))).flat();
+    if (evidence && (await isFulfilled(verifyEvidence(cosigners.log, evidence)))) this.hasEvidence = true;
+    for (const { member, status, keepsReceipts, cosigning } of valid) {
+      this.signed.add(member);
+      if (status !== "matched") this.unmatched.add(member);
+      if (status === "conflicting") this.conflicting.add(member);
+      if (status === "matched" || keepsReceipts) this.keeping.add(member);
+      for (const cosigner of cosigning) this.cosigning.add(cosigner);
+      this.answered.add(sender);
+      this.awaited.add(sender);
+    }
+  }
+
+  #encodeReceipts(): Uint8Array[] {
+    return this.receipts.map(({ observation }) => encode(Observation, observation));
+  }
+}

@@ -1,0 +1,147 @@
+import { Condition } from "../concurrency/condition.js";
+import { runDetached } from "../concurrency/scope.js";
+import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
+import { getElement, isFulfilled } from "../protocol/check.js";
+import type { Network } from "./network.js";
+import type { Report } from "./report.js";
+
+/** After these, an attempt is late, and the next member is asked. They do not depend on measured round trips, which the provider can inflate. */
+const ATTEMPT_TIMEOUT_MS = 1500;
+const UPLOAD_MS_PER_RECEIPT = 25;
+/** Only releases a request. */
+const REQUEST_TIMEOUT_MS = 10_000;
+/** Once every member has failed, the delay between attempts doubles between these. */
+const FIRST_REPEAT_DELAY_MS = 500;
+const MAX_REPEAT_DELAY_MS = 4000;
+/** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
+const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
+/** The time without an acknowledged report after which reads under "require" pause. */
+const READ_PAUSE_DELAY_MS = 1000;
+
+/** What a {@link Reporter} tells its owner. */
+export interface ReportListener {
+  onAnswer(report: Report): void;
+  /** Follows each attempt. `hasAllFailed` says that the attempts since the last success have asked every member. */
+  onAttemptEnd(reports: Report[], hasAllFailed: boolean): void;
+}
+
+/** Sends the open reports to one member at a time, and keeps to a member that serves them. */
+export class Reporter {
+  /** Is notified when a report changes. */
+  readonly changes = new Condition();
+  /** In the order of their next attempts. */
+  #reports: Report[] = [];
+  /** The reports of the attempt that is in flight and not late. */
+  #attempt: Report[] | undefined;
+  /** The next member to ask, as an index in the client's order of the group. */
+  #rank = 0;
+  #failureCount = 0;
+  /** When the first of the reports was opened, or the latest one acknowledged. */
+  #waitingSince = 0;
+  #isClosing = false;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(
+    private readonly network: Network,
+    private readonly listener: ReportListener,
+  ) {
+    network.scope.signal.addEventListener("abort", () => clearTimeout(this.#timer));
+  }
+
+  get isBusy(): boolean {
+    return this.#attempt !== undefined;
+  }
+
+  /** Keeps a provider that confirms nothing from turning every read into load on the aggregators. */
+  get areReadsPaused(): boolean {
+    const isUnacknowledged = (report: Report) => report.isOpen && !report.hasEvidence && !report.hasHonestMember(report.signed);
+    return performance.now() - this.#waitingSince > READ_PAUSE_DELAY_MS && this.#reports.some(isUnacknowledged);
+  }
+
+  /** Sends `reports` as soon as no attempt is in flight. */
+  addReports(reports: Report[]): void {
+    if (this.#reports.length === 0) [this.#waitingSince, this.#failureCount] = [performance.now(), 0];
+    this.#reports.push(...reports);
+    // Views that are due together share the attempt.
+    queueMicrotask(() => this.#startAttempt());
+  }
+
+  /** Sends each open report to every member from now on, because the client cannot repeat it. */
+  startClosing(): void {
+    [this.#isClosing, this.#attempt] = [true, undefined];
+    this.#startAttempt();
+  }
+
+  #startAttempt(): void {
+    const { network } = this;
+    if (this.#attempt || network.scope.signal.aborted) return;
+    clearTimeout(this.#timer);
+    const { group, sequence } = network.getCosigners();
+    // Replaced members may never answer.
+    for (const report of this.#reports) report.isDropped ||= report.cosigners.sequence !== sequence;
+    this.#reports = this.#reports.filter(({ isOpen }) => isOpen);
+    this.changes.notifyAll();
+    const first = this.#reports[0];
+    if (!first) return;
+    const order = network.nodes.orderEndpoints(group).map((endpoint) => group.indexOf(endpoint));
+    if (first.round.size === group.length) first.round.clear();
+    while (first.round.has(getElement(order, this.#rank % group.length))) this.#rank++;
+    const member = getElement(order, this.#rank % group.length);
+    const receiptLimit = this.#failureCount > 0 ? MAX_UPLOADED_RECEIPTS : MAX_ATTEMPT_RECEIPTS;
+    let receiptCount = 0;
+    const attempt = this.#reports.filter(
+      ({ receipts }) => receiptCount + receipts.length <= receiptLimit && ((receiptCount += receipts.length), true),
+    );
+    // Reports that keep failing must not hold up the others.
+    [this.#attempt, this.#reports] = [attempt, [...this.#reports.filter((report) => !attempt.includes(report)), ...attempt]];
+    const markLate = () => {
+      for (const report of attempt) if (!report.finished.has(member)) [report.awaited, report.finished].forEach((set) => set.add(member));
+      this.#endAttempt(attempt);
+    };
+    this.#setTimer(markLate, ATTEMPT_TIMEOUT_MS + receiptCount * UPLOAD_MS_PER_RECEIPT);
+    const requests = attempt.flatMap((report) => {
+      report.round.add(member);
+      return (this.#isClosing ? order : [member]).map((target) => this.#sendReport(report, target, target === member));
+    });
+    runDetached(Promise.all(requests).then(() => this.#endAttempt(attempt)));
+  }
+
+  #setTimer(callback: () => void, delayMs: number): void {
+    this.#timer = setTimeout(() => {
+      this.#timer = undefined;
+      callback();
+    }, delayMs);
+  }
+
+  async #sendReport(report: Report, member: number, needsForwarding: boolean): Promise<void> {
+    const { nodes, scope } = this.network;
+    const endpoint = getElement(report.cosigners.group, member);
+    const response = scope.run((limited) => nodes.callNode(limited, endpoint, "/v1/report", report.encodeRequest(needsForwarding)), {
+      timeoutMs: REQUEST_TIMEOUT_MS,
+    });
+    const isAnswered = await isFulfilled(response.then((encoded) => report.addAnswer(member, encoded)));
+    report.finished.add(member);
+    if (isAnswered && report.hasHonestMember(report.signed)) this.#waitingSince = performance.now();
+    if (isAnswered) this.listener.onAnswer(report);
+    this.changes.notifyAll();
+  }
+
+  /** Selects the next member if `attempt` has left a report open. A call that waits for the first answers waits for no backoff. */
+  #endAttempt(attempt: Report[]): void {
+    if (this.#attempt !== attempt) return;
+    const hasFailed = attempt.some((report) => report.isOpen || !report.isDelivered);
+    this.#failureCount = hasFailed ? this.#failureCount + 1 : 0;
+    this.#rank += Number(hasFailed);
+    const doublingCount = this.#failureCount - getElement(attempt, 0).cosigners.group.length;
+    const isCallWaiting = this.#reports.some((report) => report.isOpen && report.isAwaited && !report.isDecided);
+    const delayMs = Math.min(FIRST_REPEAT_DELAY_MS * 2 ** Math.max(doublingCount, 0), MAX_REPEAT_DELAY_MS);
+    const needsBackoff = hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing);
+    clearTimeout(this.#timer);
+    this.#attempt = undefined;
+    if (this.network.scope.signal.aborted) return;
+    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), (delayMs * (1 + Math.random())) / 2);
+    this.changes.notifyAll();
+    this.listener.onAttemptEnd(attempt, doublingCount >= 0);
+    if (!needsBackoff) this.#startAttempt();
+  }
+}
