@@ -100,10 +100,10 @@ func (c *Config) NewNetwork() (*Network, error) {
 	})
 }
 
-// LoadKey reads KeyFile. It returns nil if there is none.
+// LoadKey reads KeyFile. It returns nil if there is none. For an OpenSSH public key, ssh-agent signs.
 func (c *Config) LoadKey() (*protocol.PrivateKey, error) {
 	if c.KeyFile == "" {
 		return nil, nil
 	}
-	return keyfile.Load(c.KeyFile)
+	return keyfile.LoadSigner(c.KeyFile)
 }

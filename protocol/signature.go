@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"crypto"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -26,6 +27,8 @@ type Signature [ed25519.SignatureSize]byte
 // PrivateKey is an Ed25519 signing key.
 type PrivateKey struct {
 	key [ed25519.PrivateKeySize]byte
+	// signer is set by NewKeyFromSigner. key then has only its public half.
+	signer crypto.Signer
 }
 
 // GenerateKey returns a random key.
@@ -36,14 +39,23 @@ func NewKeyFromSeed(seed [32]byte) *PrivateKey {
 	return &PrivateKey{key: [ed25519.PrivateKeySize]byte(ed25519.NewKeyFromSeed(seed[:]))}
 }
 
-// Seed returns the RFC 8032 secret.
-func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
+// Seed returns the RFC 8032 secret. It panics for a result of NewKeyFromSigner.
+func (k *PrivateKey) Seed() [32]byte {
+	if k.signer != nil {
+		panic("protocol: the key of a crypto.Signer has no seed")
+	}
+	return [32]byte(k.key[:32])
+}
 
 // Public returns the public key.
 func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
 
-// Sign signs message, which is a Statement or a checkpoint body.
+// Sign signs message, which is a Statement or a checkpoint body. If a crypto.Signer fails, the signature is zero, and so invalid.
 func (k *PrivateKey) Sign(message []byte) Signature {
+	if k.signer != nil {
+		signature, _ := k.TrySign(bytes.Clone(message)) // The copy keeps the caller's message on the stack.
+		return signature
+	}
 	return Signature(ed25519.Sign(k.key[:], message))
 }
 

@@ -30,13 +30,13 @@ print its public key. An existing file is never overwritten.`,
 					return err
 				}
 			}
-			key, err := keyfile.Load(path)
+			key, err := keyfile.LoadSigner(path)
 			if err != nil {
 				return markUsageError(err)
 			}
 			return printResult(command, map[string]any{"key_file": path, "public_key": key.Public()}, key.Public().String())
 		},
 	}
-	command.Flags().BoolVar(&showOnly, "show", false, "print the public key of an existing FILE instead")
+	command.Flags().BoolVar(&showOnly, "show", false, "print the public key of an existing FILE instead, which may be an OpenSSH public key whose private key is in ssh-agent")
 	return command
 }

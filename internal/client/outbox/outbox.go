@@ -74,8 +74,10 @@ type Config struct {
 	Signer     protocol.PublicKey
 	SignerHash protocol.Hash
 	IsOwner    bool
-	// Sign sets the signature of a write by Signer. The outbox only compares signatures.
-	Sign func(*protocol.Write)
+	// Sign sets the signature of a write by Signer. The outbox only compares signatures. After a failure that is zero,
+	// and GetSignError, unless it is nil, returns the cause.
+	Sign         func(*protocol.Write)
+	GetSignError func() error
 	// HasStore makes Effects list the changes to store. Without it, the outbox keeps every value in memory.
 	HasStore bool
 }
@@ -83,7 +85,9 @@ type Config struct {
 // SetSigningKey sets the fields that depend on key. log is any log of the directory.
 func (c *Config) SetSigningKey(log *protocol.Log, key *protocol.PrivateKey) {
 	c.Signer, c.IsOwner = key.Public(), key.Public() == log.Owner
-	c.SignerHash, c.Sign = protocol.HashBytes(c.Signer[:]), func(write *protocol.Write) { log.SignBoundWrite(write, key) }
+	var err error
+	c.SignerHash, c.GetSignError = protocol.HashBytes(c.Signer[:]), func() error { return err }
+	c.Sign = func(write *protocol.Write) { write.Signature, err = key.TrySign(log.WriteStatement(write)) }
 }
 
 // Outbox holds a client's writes until a consistent epoch covers them.

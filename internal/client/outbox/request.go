@@ -171,7 +171,9 @@ func (o *Outbox) serveQueues(c *call, queues []*keyQueue) bool {
 		if first == nil || first.sender != nil || queue.isBusy || queue.retryAt > o.now || first.isAwaitedByAnother(c) {
 			continue
 		}
-		if o.signIfPossible(first); !first.isSigned() {
+		if o.signIfPossible(first); !first.isSigned() && o.canSign(first) && o.config.GetSignError != nil {
+			first.isRefused, first.Problem = true, o.config.GetSignError()
+		} else if !first.isSigned() {
 			first.isRefused, first.Problem = true, fmt.Errorf("its version has changed, and only a client with the signing key %s can sign it again", first.Write.Signer)
 		} else if o.isForEarlierLog(first) {
 			first.isRefused, first.Problem = true, errEarlierLog
