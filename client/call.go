@@ -76,6 +76,7 @@ func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRout
 		if transport.RecycleResponse(answer.Body); err != nil {
 			s.Reject(*checkpoint, err)
 		} else {
+			s.client.learnMissingPolicies(ctx, s.log, receipt)
 			verify(confirmed.Confirmation)
 		}
 		if s.HasCheckpoint() {

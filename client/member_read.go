@@ -159,7 +159,7 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	}
 	valueByteCount := 0
 	for index, query := range queries {
-		agreed, err := log.FindAgreedRecord(quorum, begin+index, query.Key)
+		agreed, err := c.findMemberRecord(ctx, log, quorum, begin+index, query.Key)
 		if err == nil && !query.OmitsValue(agreed.Record) && agreed.Value == nil && agreed.Record.ValueHash != protocol.HashBytes(nil) {
 			agreed.Value, err = c.network.fetchMemberValue(ctx, batch.members, agreed.Record)
 		}

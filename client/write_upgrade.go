@@ -15,21 +15,32 @@ func (c *Client) Upgrade(ctx context.Context) (wasUpgraded bool, err error) {
 	if !c.isOwner() {
 		return false, fmt.Errorf("%w: only the directory owner's key may upgrade the log", ErrUnauthorized)
 	}
-	for ctx = WithConfirmation(ctx, ConfirmationRequire); ; wasUpgraded = true {
-		observed, err := c.observeRecords(ctx, ConfirmationRequire, []string{protocol.ActivationKey})
-		if err != nil || observed[0].log.StartsWithFormat2() {
-			return wasUpgraded, err
+	return c.saveReservedRecord(ctx, protocol.ActivationKey, func(log *protocol.Log, _ *protocol.Write) (activation *protocol.Write, err error) {
+		if !log.HasFormat2() {
+			activation = log.NewActivation(c.network.genesis.ID())
+			activation.Signature, err = c.options.SigningKey.TrySign(log.WriteStatement(activation))
 		}
-		log, tick := observed[0].log, &observed[0].observation
-		if tick.Record() != nil {
+		return activation, err
+	})
+}
+
+// saveReservedRecord sends what buildWrite returns for a confirmed record of key, until that is nil. It then waits until that record, if there is one, is saved.
+func (c *Client) saveReservedRecord(ctx context.Context, key string, buildWrite func(log *protocol.Log, record *protocol.Write) (*protocol.Write, error)) (wasSent bool, err error) {
+	for ctx = WithConfirmation(ctx, ConfirmationRequire); ; wasSent = true {
+		observed, err := c.observeRecords(ctx, ConfirmationRequire, slices.Compact([]string{protocol.ActivationKey, key}))
+		if err != nil {
+			return wasSent, err
+		}
+		log, tick := observed[0].log, &observed[len(observed)-1].observation
+		write, err := buildWrite(log.Activate(observed[0].observation.Record()), tick.Record())
+		if write == nil && err == nil && tick.Record() != nil {
 			receipt := WriteReceipt{Log: log.ID, Head: tick.Checkpoint.TreeHead, Index: tick.Index, LeafHash: tick.Entry.LeafHash()}
-			_, err := c.network.WaitUntilSaved(ctx, WriteStatus{Receipt: receipt})
-			return wasUpgraded, err
+			_, err = c.network.WaitUntilSaved(ctx, WriteStatus{Receipt: receipt})
+		} else if write != nil && err == nil {
+			err = c.sendUnqueuedWrite(ctx, write)
 		}
-		activation := log.NewActivation(c.network.genesis.ID())
-		log.SignBoundWrite(activation, c.options.SigningKey)
-		if err := c.sendUnqueuedWrite(ctx, activation); err != nil {
-			return false, err
+		if write == nil || err != nil {
+			return wasSent, err
 		}
 	}
 }

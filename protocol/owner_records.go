@@ -113,12 +113,12 @@ func (l *Log) LearnPolicy(previous *OwnerPolicy, record *Write) (*OwnerPolicy, e
 	return &policy.OwnerPolicy, nil
 }
 
-// NeedsPolicies reports whether VerifyRecord refuses result because it names an owner's key that LearnPolicy has not seen.
-func (l *Log) NeedsPolicies(result *ReadResult) bool {
-	if record := result.State.Record; record != nil && record.RegistrationVersion == 0 {
+// NeedsPolicies reports whether VerifyRecord refuses its arguments because they name an owner's key that LearnPolicy has not seen.
+func (l *Log) NeedsPolicies(record *Write, endorsement *Endorsement) bool {
+	if record != nil && record.RegistrationVersion == 0 {
 		return record.Binding.HasFormat2() && record.Policy == "" && !l.WasOwnerKey(record.Signer)
 	}
-	return result.Endorsement != nil && !result.Endorsement.Signer.IsZero() && !l.WasOwnerKey(result.Endorsement.Signer)
+	return endorsement != nil && !endorsement.Signer.IsZero() && !l.WasOwnerKey(endorsement.Signer)
 }
 
 // NewEndorsement returns the endorsement that registration gives, with its Signer unless that is the first key.

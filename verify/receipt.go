@@ -79,12 +79,12 @@ func showsOperation(observation *protocol.Observation, operation *protocol.Opera
 	return observed == *operation && observation.Read != nil
 }
 
-// verifyRecordSigner leaves a publisher's registration, which a file lacks, to the verdict.
+// verifyRecordSigner leaves a publisher's registration and the owner policies, which a file lacks, to the verdict.
 func verifyRecordSigner(log *protocol.Log, record *protocol.Write) error {
 	if record == nil {
 		return nil
 	}
-	if _, isDelegable := protocol.GetRegistrationKey(record.Key); isDelegable && record.RegistrationVersion > 0 {
+	if _, isDelegable := protocol.GetRegistrationKey(record.Key); (isDelegable && record.RegistrationVersion > 0) || log.NeedsPolicies(record, nil) {
 		return log.VerifyWriteSignature(record)
 	}
 	return log.VerifyRecord(record, nil)

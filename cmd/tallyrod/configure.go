@@ -13,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/operations/owner"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -56,8 +57,9 @@ func newConfigureCommand() *cobra.Command {
 			"  tallyrod configure nodes.yaml --config owner.yaml --wait handover",
 		Args: cobra.MaximumNArgs(1),
 	}
-	var configPath string
+	var configPath, requestDirectory string
 	addConfigFlag(command, &configPath)
+	addRequestDirectoryFlag(command, &requestDirectory)
 	stage := command.Flags().String("wait", waitFinal, "`stage` to wait for: final, or handover (the first consistent verdict by the new aggregators)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if *stage != waitFinal && *stage != waitHandover {
@@ -73,7 +75,7 @@ func newConfigureCommand() *cobra.Command {
 			}
 			setAwaited, stop := startWaitNotices(command, "a final block with the configuration")
 			defer stop()
-			if err := proposeNodeList(command, config, remote, nodes); err != nil {
+			if err := proposeNodeList(command, config, remote, nodes, requestDirectory); err != nil {
 				return err
 			}
 			setAwaited("the new aggregators to catch up and report their start")
@@ -112,8 +114,8 @@ func getIntendedConfiguration(state *contract.State) *protocol.LogConfiguration 
 }
 
 // proposeNodeList returns once a final block has nodes as the owner's latest list.
-func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirror.Remote, nodes nodeList) error {
-	ownerKey, err := loadOwnerKey(config, remote.Genesis)
+func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirror.Remote, nodes nodeList, requestDirectory string) error {
+	ownerKey, err := loadOwnerKey(config, remote)
 	if err != nil {
 		return err
 	}
@@ -134,7 +136,7 @@ func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirr
 	}
 	log := view.Final.LatestLog()
 	previous := log.LatestConfiguration()
-	next := protocol.LogConfiguration{Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
+	next := protocol.LogConfiguration{Sequence: previous.Sequence + 1, Descriptor: previous.Descriptor, Servers: nodes.Servers, AggregatorGroups: nodes.AggregatorGroups}
 	switch err := next.Validate(); {
 	case log.Retired:
 		return errors.New("the log is retired; 'tallyrod migrate' registers its successor")
@@ -150,6 +152,10 @@ func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirr
 	if err != nil {
 		return fmt.Errorf("nothing was posted, because %w", err)
 	}
+	approvals, err := owner.CollectApprovals(requestDirectory, owner.Request{Ledger: remote.Genesis.ID(), CurrentPolicy: *log.GetOwnerPolicy(), Configuration: &next})
+	if err != nil {
+		return err
+	}
 	printProgress(command, "proposing configuration %d", previous.Sequence+1)
 	_, err = remote.Post(ctx, ownerKey, log.ID,
 		func(state *contract.State) bool { return !hasSameList(state, view.Final) },
@@ -158,7 +164,7 @@ func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirr
 			tip, proposed := view.Tip.LatestLog(), next
 			proposed.Sequence = tip.LatestConfiguration().Sequence + 1
 			proposed.FirstEpoch = tip.GetEarliestFirstEpoch(parameters.EpochAt(view.TipHeight + parameters.ConfirmationDepth + protocol.MaxForkDepth))
-			return protocol.Transaction{Configure: &proposed}
+			return protocol.Transaction{Configure: &proposed, Approvals: approvals}
 		})
 	return err
 }

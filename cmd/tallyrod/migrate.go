@@ -45,6 +45,7 @@ func newMigrateCommand() *cobra.Command {
 	var configPath, outputDirectory string
 	var options migration.Options
 	addConfigFlag(command, &configPath)
+	addRequestDirectoryFlag(command, &options.RequestDirectory)
 	mirrorOptions := addMirrorFlags(command)
 	command.Flags().StringVar(&outputDirectory, "output-directory", "tallyrod-successor", "`directory` to write, or of the migration to resume")
 	command.Flags().BoolVar(&options.PrepareOnly, "prepare-only", false, "retire the log and write the files, but stop before registering the successor")
@@ -59,7 +60,7 @@ func newMigrateCommand() *cobra.Command {
 			return markUsageError(err)
 		}
 		return runWithRemote(command, configPath, func(config *client.Config, remote *mirror.Remote) (err error) {
-			if options.OwnerKey, err = loadOwnerKey(config, remote.Genesis); err != nil {
+			if options.OwnerKey, err = loadOwnerKey(config, remote); err != nil {
 				return err
 			}
 			if err := migration.CheckSigningKey(command.Context(), remote, description.SigningKey); errors.Is(err, migration.ErrReusedKey) {

@@ -58,10 +58,11 @@ func waitForLatestState(ctx context.Context, remote *mirror.Remote) error {
 	return err
 }
 
-func loadOwnerKey(config *client.Config, genesis *protocol.Genesis) (*protocol.PrivateKey, error) {
+// loadOwnerKey accepts the online key or a root key of the ledger's owner policy.
+func loadOwnerKey(config *client.Config, remote *mirror.Remote) (*protocol.PrivateKey, error) {
 	key, err := config.LoadKey()
-	if owner := genesis.Log.Descriptor.Owner; err == nil && (key == nil || key.Public() != owner) {
-		err = fmt.Errorf("key_file %q is not the directory owner's key %s", config.KeyFile, owner)
+	if policy := remote.GetFinalState().LatestLog().GetOwnerPolicy(); err == nil && (key == nil || !policy.HasKey(key.Public())) {
+		err = fmt.Errorf("key_file %q is not the directory owner's key %s", config.KeyFile, policy.OnlineKey)
 	}
 	return key, markUsageError(err)
 }

@@ -96,7 +96,7 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 // stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified
 // answers, each once for every configuration that has its signer in group 0, their pending deletions, and the failures of the other members.
 func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]protocol.LastHead, []protocol.Write, []error) {
-	sealed := protocol.Transaction{Retire: new(protocol.Retirement)}.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
+	sealed := m.retirement.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
 	request, identity := protocol.Layout(func(c *wire.Codec) { c.Fixed(sealed) }), protocol.NewLog(log.Descriptor(), nil)
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
 	defer cancel()

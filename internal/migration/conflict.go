@@ -92,10 +92,9 @@ func (m *migration) resolveConflicts(state *replayedState) error {
 		if err != nil {
 			return err
 		}
-		tombstone := &protocol.Write{Key: key, Version: max(version, current.GetVersion()) + 1, Tombstone: true}
+		tombstone := &protocol.Write{Key: key, Version: max(version, current.GetVersion()) + 1, Tombstone: true, Binding: state.base.Log.GetBinding()}
 		_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
-		state.base.Log.SignWrite(tombstone, m.OwnerKey)
-		if err := state.SetRecord(tombstone); err != nil {
+		if err := state.addTombstone(tombstone, m.OwnerKey); err != nil {
 			return err
 		}
 	}

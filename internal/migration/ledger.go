@@ -11,6 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/operations/owner"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -42,9 +43,7 @@ func (m *migration) retireLog(ctx context.Context, id protocol.Hash) (*contract.
 	defer cancel()
 	final, err := m.remote.Post(ctx, m.OwnerKey, id,
 		func(state *contract.State) bool { return state.LatestLog().ID != id || state.LatestLog().Retired },
-		func(*mirror.LedgerView) protocol.Transaction {
-			return protocol.Transaction{Retire: new(protocol.Retirement)}
-		})
+		func(*mirror.LedgerView) protocol.Transaction { return m.retirement })
 	if err != nil {
 		return nil, err
 	}
@@ -94,11 +93,18 @@ func CheckSigningKey(ctx context.Context, remote *mirror.Remote, key protocol.Pu
 }
 
 // registerSuccessor returns once the ledger has descriptor in a final block.
-func (m *migration) registerSuccessor(ctx context.Context, descriptor protocol.LogDescriptor) error {
+func (m *migration) registerSuccessor(ctx context.Context, descriptor protocol.LogDescriptor) (err error) {
 	ctx, cancel := m.withLedgerTimeout(ctx, "registration")
 	defer cancel()
 	id, configuration := descriptor.ComputeID(), m.successor.BuildLogConfiguration()
-	configuration.Descriptor = descriptor
+	latest := m.remote.GetFinalState().LatestLog()
+	configuration.Descriptor, configuration.Sequence = descriptor, latest.LatestConfiguration().Sequence+1
+	var approvals []protocol.Approval
+	if latest.Descriptor().Generation < descriptor.Generation {
+		if approvals, err = m.collectApprovals(owner.Request{Configuration: &configuration}); err != nil {
+			return fmt.Errorf("the log is retired, and its successor is prepared: %w", err)
+		}
+	}
 	final, err := m.remote.Post(ctx, m.OwnerKey, id,
 		func(state *contract.State) bool {
 			return state.LatestLog().Descriptor().Generation >= descriptor.Generation
@@ -107,7 +113,7 @@ func (m *migration) registerSuccessor(ctx context.Context, descriptor protocol.L
 			next := configuration
 			next.Sequence = view.Tip.LatestLog().LatestConfiguration().Sequence + 1
 			next.FirstEpoch = m.remote.Genesis.Ledger.OpenEpochAt(view.TipHeight + inclusionBlocks)
-			return protocol.Transaction{Configure: &next}
+			return protocol.Transaction{Configure: &next, Approvals: approvals}
 		})
 	if err == nil && final.LatestLog().ID != id {
 		return fmt.Errorf("another migration has registered log %s", final.LatestLog().ID)

@@ -19,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
+	"github.com/tallyrod/tallyrod/internal/operations/owner"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -37,6 +38,8 @@ const maxTrialDuration = time.Minute
 // Options configures Run.
 type Options struct {
 	OwnerKey *protocol.PrivateKey
+	// RequestDirectory has the files in which the roots of an owner policy approve the retirement, and then the successor.
+	RequestDirectory string
 	// Mirror needs its Logger.
 	Mirror mirror.Options
 	// DeleteMissingValues deletes the keys whose latest value no one provides. It is off by
@@ -73,6 +76,8 @@ type migration struct {
 	Options
 	remote    *mirror.Remote
 	successor *deployment.Deployment
+	// retirement has its approvals.
+	retirement protocol.Transaction
 	// configurations is the latest result of Remote.FetchConfigurations.
 	configurations []protocol.LogConfiguration
 }
@@ -115,6 +120,10 @@ func (m *migration) prepare(ctx context.Context) (summary *Summary, err error) {
 		return nil, err
 	}
 	if err := m.waitForRules(ctx); err != nil {
+		return nil, err
+	}
+	m.retirement.Retire = new(protocol.Retirement)
+	if m.retirement.Approvals, err = m.collectApprovals(owner.Request{RetiredLog: new(log.Descriptor())}); err != nil {
 		return nil, err
 	}
 	base, err := m.remote.OpenMirror(ctx, m.Mirror, log.Descriptor())
@@ -183,6 +192,9 @@ func (m *migration) runTrial(ctx context.Context, network *follow.Network, base 
 		return err
 	}
 	state.isTrial = true
+	if err := state.installPolicy(log.GetSignedPolicy()); err != nil {
+		return err
+	}
 	return m.completeValues(ctx, network, state)
 }
 
@@ -204,6 +216,9 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
 		state, err = replayWithValues(ctx, network, state, branches)
+	}
+	if err == nil {
+		err = state.installPolicy(m.remote.GetFinalState().LatestLog().GetSignedPolicy())
 	}
 	if err == nil {
 		err = m.resolveConflicts(state)

@@ -236,8 +236,7 @@ func (s *replayedState) deleteMissingValues(ownerKey *protocol.PrivateKey) (keys
 	for _, record := range missing {
 		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: record.Binding}
 		_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
-		s.base.Log.SignBoundWrite(tombstone, ownerKey)
-		versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.SetRecord(tombstone))
+		versions[record.Key], keys, err = record.Version, append(keys, record.Key), errors.Join(err, s.addTombstone(tombstone, ownerKey))
 	}
 	for index := range s.laterWrites {
 		if later := &s.laterWrites[index]; later.Outcome == OutcomeReplayed && versions[later.Key] == later.Version {

@@ -68,11 +68,12 @@ func TestUpgradedLogOrdersChainsAndProvesTheLatestRecord(t *testing.T) {
 	}
 }
 
-func TestActivationNeedsFinalRules(t *testing.T) {
+func TestReservedWritesNeedAFinalBlock(t *testing.T) {
 	t.Parallel()
 	r := &replica{log: protocol.NewLog(protocoltest.NewGenesis(1).Log.Descriptor, nil), ledger: new(ledgerFollower)}
 	activation := r.log.NewActivation(r.ledger.ledgerID)
-	requireCode(t, r.checkActivation(activation), protocol.CodeUnavailable)
+	requireCode(t, r.checkReservedWrite(activation), protocol.CodeUnavailable)
 	r.ledger.view.Store(&ledgerView{final: new(contract.LogState)})
-	requireCode(t, r.checkActivation(activation), protocol.CodeUnavailable)
+	requireCode(t, r.checkReservedWrite(activation), protocol.CodeUnavailable)
+	requireCode(t, r.checkReservedWrite(protocol.NewPolicyWrite(protocoltest.NewPolicy(r.ledger.ledgerID, r.log, 1))), protocol.CodeUnavailable)
 }

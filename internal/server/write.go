@@ -196,7 +196,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "a forced deletion of key %q must go to the aggregators", next.Write.Key)
 			continue
 		}
-		if call.results[index].Refusal = cmp.Or(r.node.FilterWrite(&next.Write), r.checkActivation(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
+		if call.results[index].Refusal = cmp.Or(r.node.FilterWrite(&next.Write), r.checkReservedWrite(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
 			continue
 		}
 		if isLargeValue(next) {
@@ -209,12 +209,17 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 	return valid
 }
 
-// checkActivation refuses an activation for another ledger, and one that validators with earlier rules would take for evidence.
-func (r *replica) checkActivation(write *protocol.Write) error {
-	if write.Key != protocol.ActivationKey {
+// checkReservedWrite refuses an activation for another ledger, one that validators with earlier rules
+// would take for evidence, and an owner policy that the ledger has not ordered.
+func (r *replica) checkReservedWrite(write *protocol.Write) error {
+	if write.Key != protocol.ActivationKey && write.Policy == "" {
 		return nil
 	}
 	switch view := r.ledger.view.Load(); {
+	case write.Policy != "":
+		if view == nil || view.final.GetSignedPolicy() == nil || write.Policy != protocol.NewPolicyWrite(view.final.GetSignedPolicy()).Policy {
+			return protocol.Errorf(protocol.CodeUnavailable, "the owner policy is not the latest one in a final block")
+		}
 	case write.Binding != r.log.NewActivation(r.ledger.ledgerID).Binding:
 		return protocol.Errorf(protocol.CodeInvalid, "the activation is not signed for ledger %s", r.ledger.ledgerID)
 	case view == nil || !view.final.HasRulesVersion(4):

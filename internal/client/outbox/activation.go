@@ -2,6 +2,8 @@ package outbox
 
 func (e FormatActivated) apply(o *Outbox) { o.config.Log.Binding = e.Binding }
 
+func (OnlineKeyFound) apply(o *Outbox) { o.config.IsOwner = true }
+
 // HasFormat2 reports whether new writes have entry format 2.
 func (o *Outbox) HasFormat2() bool { return o.config.Log.Binding.HasFormat2() }
 

@@ -170,3 +170,6 @@ type PreviousReceiptSaved struct {
 // FormatActivated says that a confirmed head of the current log has the activation of entry format 2, whose binding is Binding.
 // No write of format 1 can apply after it, so such a write is inspected and signed again, like one for an earlier log.
 type FormatActivated struct{ Binding protocol.Binding }
+
+// OnlineKeyFound says that the signing key is the online key of an owner policy, so its new writes need no registration.
+type OnlineKeyFound struct{}

@@ -21,7 +21,7 @@ var clientMutants = map[string]mutant{
 		{outboxPath + "history.go", "o.stopWrite(own, newConflictError(queue.key, version))", "o.reopenWrite(own, version, o.config.Log.Binding)"},
 	}},
 	"chained_write_names_no_predecessor": {Saved, []patch{{outboxPath + "chain.go", "previous.sentWrite.Hash(),", "protocol.Hash{},"}, {outboxPath + "chain.go", `import "slices"`, `import ("slices"; "github.com/tallyrod/tallyrod/protocol")`}}},
-	"chained_signature_is_forgotten": {Saved, []patch{{outboxPath + "chain.go", "next.ChainedVersions.add(next.Write.Version)", ""}}},
+	"chained_signature_is_forgotten":     {Saved, []patch{{outboxPath + "chain.go", "next.ChainedVersions.add(next.Write.Version)", ""}}},
 }
 
 func removeSuspension(condition string) []patch {

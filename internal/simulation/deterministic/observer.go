@@ -206,6 +206,8 @@ func describeBody(t *protocol.Transaction) string {
 		return fmt.Sprintf("configure(first_epoch=%d)", t.Configure.FirstEpoch)
 	case t.Confirmed != nil:
 		return fmt.Sprintf("confirmed(size=%d)", t.Confirmed.Checkpoint.Size)
+	case t.Policy != nil:
+		return fmt.Sprintf("policy(sequence=%d)", t.Policy.Sequence)
 	case t.Retire != nil:
 		return "retire"
 	case t.Evidence != nil:

@@ -14,16 +14,21 @@ type owner struct {
 	world      *world
 	follower   *follower
 	reconciler *poster.Reconciler
+	// sender is the key of reconciler.
+	sender protocol.PublicKey
 }
 
 func addOwner(w *world) {
 	o := &owner{world: w}
 	o.process = w.addProcess("owner", o)
 	w.countEvent("aggregator replacement")
+	if w.plan.retirementSlot == 0 && w.plan.replacementSlot%3 == 0 {
+		addPolicyThief(w)
+	}
 }
 
 func (o *owner) start() {
-	o.follower, o.reconciler = newFollower(o.world, o.process), poster.NewReconciler(o.world.ledgerID, o.world.identity.ID, ownerKey)
+	o.follower, o.sender = newFollower(o.world, o.process), protocol.PublicKey{}
 }
 
 // getIntendedGroup returns the owner's current list.
@@ -52,5 +57,9 @@ func (o *owner) tick() {
 	configuration.Sequence = update.Tip.LatestConfiguration().Sequence + 1
 	configuration.FirstEpoch = update.Tip.GetEarliestFirstEpoch(w.genesis.Ledger.EpochAt(update.TipHeight + 1))
 	configuration.AggregatorGroups = []protocol.AggregatorGroup{w.getIntendedGroup()}
-	w.submitTransactions(o.process, o.reconciler.Reconcile(update.TipHeight, update.FinalHeight, []protocol.Transaction{{Configure: &configuration}}))
+	transaction := protocol.Transaction{Configure: &configuration}
+	if key := w.approve(&transaction, update.Tip.GetOwnerPolicy()); key.Public() != o.sender {
+		o.sender, o.reconciler = key.Public(), poster.NewReconciler(w.ledgerID, w.identity.ID, key)
+	}
+	w.submitTransactions(o.process, o.reconciler.Reconcile(update.TipHeight, update.FinalHeight, []protocol.Transaction{transaction}))
 }

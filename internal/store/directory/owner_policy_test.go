@@ -81,7 +81,7 @@ func checkRecordsUnderPolicies(t *testing.T, store *Store) {
 		}
 		for key, isValid := range map[string]bool{"by-first-key": true, protocol.FormatPolicyKey(2): true, "by-online-key": hasPolicy, "late/key": hasPolicy} {
 			result := read(key)
-			if err := reader.VerifyRecord(result.State.Record, result.Endorsement); (err == nil) != isValid || reader.NeedsPolicies(result) == isValid {
+			if err := reader.VerifyRecord(result.State.Record, result.Endorsement); (err == nil) != isValid || reader.NeedsPolicies(result.State.Record, result.Endorsement) == isValid {
 				t.Errorf("VerifyRecord of key %q returned %v; expected validity %t", key, err, isValid)
 			}
 		}

@@ -1,12 +1,13 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
-import { check, getElement } from "../protocol/check.js";
+import { check, getElement, isFulfilled } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import type { Endpoint, LogConfiguration } from "../protocol/configuration.js";
 import { Cosigners } from "../protocol/confirmation.js";
 import { hashValue } from "../protocol/hash.js";
 import { findAgreedRecord, findReadQuorum, MemberReadRequest, MemberReadResponse } from "../protocol/member-read.js";
+import { learnPolicies } from "../protocol/owner-policy.js";
 import type { KeyQuery } from "../protocol/receipt.js";
 import { MAX_VALUE_BYTES, type Write } from "../protocol/write.js";
 import { StatusError, TOO_LARGE_STATUS } from "../routing/status-error.js";
@@ -19,8 +20,17 @@ const TIMEOUT_MS = 2000;
 /** Every member that is asked sends this much. Further values come from one. */
 const SHARED_VALUE_BYTES = 8192;
 
+interface AgreedRead {
+  item: Item;
+  record: Write | undefined;
+}
+
 /** Makes one attempt to read from the members of `configuration`. The read has no receipt of the provider, so it is in no attestation. */
 export async function readFromMembers(network: Network, parent: Scope, configuration: LogConfiguration, keys: KeyQuery[]): Promise<Item[]> {
+  return (await readAgreed(network, parent, configuration, keys)).map(({ item }) => item);
+}
+
+async function readAgreed(network: Network, parent: Scope, configuration: LogConfiguration, keys: KeyQuery[]): Promise<AgreedRead[]> {
   const { log, nodes } = network;
   const cosigners = new Cosigners(network.genesis.id, log, configuration);
   const { group, quorum } = cosigners;
@@ -65,14 +75,22 @@ export async function readFromMembers(network: Network, parent: Scope, configura
     const plan = { endpoints, route: ROUTE, request: single, parse: parseValue, isFinal: () => true };
     return getElement(await nodes.callMany(parent, plan), 0);
   };
-  const items: Item[] = [];
+  const needsPolicies = agreeing.some(({ records }) => records.some(({ record, endorsement }) => log.needsPolicies(record, endorsement)));
+  if (needsPolicies && !keys[0]?.key.startsWith("\0")) {
+    const readPage = async (page: KeyQuery[]) => (await readAgreed(network, parent, configuration, page)).map(({ record }) => record);
+    await isFulfilled(learnPolicies(log, readPage));
+  }
+  const items: AgreedRead[] = [];
   let valueByteCount = 0;
   for (const [index, query] of queries.entries()) {
     const { record, value: sentValue } = await findAgreedRecord(log, agreeing, index, query.key);
     const value = record && needsValue(query, record) ? (sentValue ?? (await fetchValue(record))) : undefined;
     valueByteCount += value?.length ?? 0;
     if (valueByteCount > MAX_VALUE_BYTES) throw new StatusError(TOO_LARGE_STATUS, ROUTE, `the values exceed ${MAX_VALUE_BYTES} bytes`);
-    items.push({ ...buildItem(query, record, value, { size: 0, root: ZERO_HASH }), confirmed: true, fromAggregators: true });
+    items.push({
+      item: { ...buildItem(query, record, value, { size: 0, root: ZERO_HASH }), confirmed: true, fromAggregators: true },
+      record,
+    });
   }
   return items;
 }

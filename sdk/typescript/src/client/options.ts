@@ -25,6 +25,8 @@ export interface ClientOptions {
   store?: Store | undefined;
   /** Signs writes. A reader has none. */
   signer?: Signer | undefined;
+  /** Says that `signer` has the online key of an owner policy. The directory's first key is recognized without it. */
+  isOwner?: boolean | undefined;
   /** Maps a node's published URL to the URL to connect to. */
   endpointOverrides?: Record<string, string> | undefined;
   /** Default: `fetch`. */

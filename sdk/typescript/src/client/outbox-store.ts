@@ -109,7 +109,7 @@ export class OutboxStore {
       logBinding: undefined,
       signerKey: signer?.publicKey,
       signerHash: signer && hashHex(signer.publicKey),
-      isOwner: signer?.publicKey === log.descriptor.owner,
+      isOwner: signer !== undefined && (context.options.isOwner ?? signer.publicKey === log.descriptor.owner),
       archivesAll: true,
       getSignature: (write) => {
         const step = this.#runningStep;

@@ -5,6 +5,7 @@ import { hashHex, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
 import { isSameHead, ProvenRanges, RangeProof } from "./merkle.js";
 import { getObservedRecord, Observation, verifyObservation } from "./observation.js";
+import { decodePolicy, formatPolicyKey, getInitialPolicy, hasOwnerAuthority } from "./owner-policy.js";
 import { deriveNonce } from "./receipt.js";
 import { computeRootAfter, StateProof, verifyStateProof } from "./trie.js";
 import { ACTIVATION_KEY, Entry, findKeyProblem, followsVersion, getRegistrationKey, hasFormat2, hashWrite, type Write } from "./write.js";
@@ -20,18 +21,19 @@ const Equivocation = struct({
   current: optional(Observation),
 });
 
-const [REGISTRATION_FLAG, ACTIVATION_FLAG] = [1, 2];
+const PROOF_NAMES = ["registration", "activation", "policy", "nextPolicy"] as const;
 
-/** The proofs of the records that authorize a write. */
-const AuthorizationProofs: Codec<{ registration: StateProof | undefined; activation?: StateProof }> = {
-  write(writer, { registration, activation }) {
-    writer.writeUint((registration ? REGISTRATION_FLAG : 0) | (activation ? ACTIVATION_FLAG : 0));
-    for (const proof of [registration, activation]) if (proof) StateProof.write(writer, proof);
+/** The proofs of the records that authorize a write, after one flag for each. */
+const AuthorizationProofs: Codec<Partial<Record<(typeof PROOF_NAMES)[number], StateProof | undefined>>> = {
+  write(writer, named) {
+    const proofs = PROOF_NAMES.map((name) => named[name]);
+    writer.writeUint(proofs.reduce((flags, proof, bit) => (proof ? flags | (1 << bit) : flags), 0));
+    for (const proof of proofs) if (proof) StateProof.write(writer, proof);
   },
   read(reader) {
-    const flags = reader.readUint(REGISTRATION_FLAG | ACTIVATION_FLAG);
-    const registration = flags & REGISTRATION_FLAG ? StateProof.read(reader) : undefined;
-    return flags & ACTIVATION_FLAG ? { registration, activation: StateProof.read(reader) } : { registration };
+    const flags = reader.readUint(2 ** PROOF_NAMES.length - 1);
+    const names = PROOF_NAMES.filter((_, bit) => flags & (1 << bit));
+    return { registration: undefined, ...Object.fromEntries(names.map((name) => [name, StateProof.read(reader)])) };
   },
 };
 
@@ -104,6 +106,14 @@ async function verifyInvalidEntry(log: Log, evidence: Infer<typeof InvalidEntry>
 
 /** Returns the state root after `write`, or undefined if the transition rule forbids it. Throws if a proof is missing or invalid. */
 async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEntry>, stateRoot: Hex): Promise<Hex | undefined> {
+  if (proofs.nextPolicy) {
+    const latest = proofs.policy ? decodePolicy(proofs.policy.record) : getInitialPolicy(log);
+    check(latest && !proofs.nextPolicy.record, "the state proofs do not show the latest owner policy");
+    if (proofs.policy) verifyStateProof(proofs.policy, stateRoot, formatPolicyKey(latest.sequence));
+    verifyStateProof(proofs.nextPolicy, stateRoot, formatPolicyKey(latest.sequence + 1));
+    check(!(await hasOwnerAuthority(log, latest, write)), "the owner policy allows the entry");
+    return undefined;
+  }
   if (proofs.activation) verifyStateProof(proofs.activation, stateRoot, ACTIVATION_KEY);
   else if (hasFormat2(write.binding) && !hasFormat2(log.getBinding())) {
     check(proofs.key && !proofs.key.record, "the entry has format 2, and no state proof shows the log's format");
@@ -119,9 +129,10 @@ async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEn
     verifyStateProof(proofs.registration, stateRoot, registrationKey);
   }
   const isValid =
-    (isActivation || !findKeyProblem(write.key)) &&
+    (isActivation || (write.policy ? write.key !== ACTIVATION_KEY : !findKeyProblem(write.key))) &&
+    (hasFormat2(write.binding) || (await hasOwnerAuthority(log, getInitialPolicy(log), write))) &&
     (!write.predecessor || write.predecessor === (proofs.key.record && hashWrite(proofs.key.record))) &&
-    log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined) &&
+    (write.policy !== undefined || log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined)) &&
     followsVersion(write, proofs.key.record?.version ?? 0) &&
     (await log.isSigned(write));
   return isValid ? computeRootAfter(proofs.key, write) : undefined;

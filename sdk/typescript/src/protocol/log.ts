@@ -64,24 +64,28 @@ export const Checkpoint = merge(TreeHead, struct({ signature }));
 export type Checkpoint = Infer<typeof Checkpoint>;
 
 const EndorsementFields = struct({ operationId: OperationId, signature });
-const [ABSENT, UNBOUND, BOUND, CHAINED] = [0, 1, 2, 3];
+const [ABSENT, UNBOUND, BOUND, CHAINED, ONLINE_KEY_OFFSET] = [0, 1, 2, 3, 2];
 
 /** The owner's signature on a publisher's registration. The other fields follow from any write made under it. */
-export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding; predecessor?: Hex };
+export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding; predecessor?: Hex; signer?: Hex };
 
 /** The layout of an endorsement that may be absent. */
 export const OptionalEndorsement: Codec<Endorsement | undefined> = {
   write(writer, endorsement) {
-    writer.writeUint(endorsement?.predecessor ? CHAINED : endorsement?.binding ? BOUND : endorsement ? UNBOUND : ABSENT);
+    const kind = endorsement?.predecessor ? CHAINED : endorsement?.binding ? BOUND : endorsement ? UNBOUND : ABSENT;
+    writer.writeUint(kind + (endorsement?.signer ? ONLINE_KEY_OFFSET : 0));
+    if (endorsement?.signer) publicKey.write(writer, endorsement.signer);
     if (endorsement?.binding) Binding.write(writer, endorsement.binding);
     if (endorsement?.predecessor) hash.write(writer, endorsement.predecessor);
     if (endorsement) EndorsementFields.write(writer, endorsement);
   },
   read(reader) {
-    const kind = reader.readUint(CHAINED);
+    let kind = reader.readUint(CHAINED + ONLINE_KEY_OFFSET);
+    const signed = kind > CHAINED ? { signer: publicKey.read(reader) } : {};
+    if (signed.signer) kind -= ONLINE_KEY_OFFSET;
     const bound = kind >= BOUND ? { binding: Binding.read(reader) } : {};
     const chained = kind === CHAINED ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
-    return kind === ABSENT ? undefined : { ...bound, ...chained, ...EndorsementFields.read(reader) };
+    return kind === ABSENT ? undefined : { ...signed, ...bound, ...chained, ...EndorsementFields.read(reader) };
   },
 };
 
@@ -89,10 +93,13 @@ export const OptionalEndorsement: Codec<Endorsement | undefined> = {
 export class Log {
   readonly id: Hex;
   readonly directoryId: Hex;
+  /** The first key, and the online key of each verified owner policy. */
+  readonly ownerKeys: Set<Hex>;
 
   constructor(readonly descriptor: LogDescriptor) {
     this.id = hashBytes(buildStatement("log", encode(LogDescriptor, descriptor)));
     this.directoryId = hashBytes(buildStatement("directory", encode(DirectoryName, descriptor.directory), descriptor.owner));
+    this.ownerKeys = new Set([descriptor.owner]);
   }
 
   /** Checks the size and the server's signature on the C2SP checkpoint text. */
@@ -161,14 +168,21 @@ export class Log {
     return verifySignature(write.signer, this.buildWriteStatement(write), write.signature);
   }
 
-  /** Reports whether the signer of `write` is the owner, or the publisher in `registration`. */
+  /** Reports whether the signer of `write` is the publisher in `registration`. A write that names no registration is left to the owner policy. */
   isAuthorized(write: Write, registration: Write | undefined): boolean {
-    if (write.signer === this.descriptor.owner && write.registrationVersion === 0) return true;
+    if (write.registrationVersion === 0) return true;
     return (
       registration?.tombstone === false &&
       registration.version === write.registrationVersion &&
       registration.valueHash === hashHex(write.signer)
     );
+  }
+
+  /** Reports whether `record` or `endorsement` names an owner's key that is not in `ownerKeys`. The record of a policy may have any signer. */
+  needsPolicies(record: Write | undefined, endorsement: Endorsement | undefined): boolean {
+    const signer =
+      record?.registrationVersion === 0 && !(record.policy && record.key.startsWith("\0")) ? record.signer : endorsement?.signer;
+    return signer !== undefined && !this.ownerKeys.has(signer);
   }
 
   /** Checks that the owner or an endorsed publisher signed `record`. Whether that registration was current is left to the audit. */
@@ -188,7 +202,7 @@ export class Log {
           }
         : undefined;
     const subject = `record of ${describeVersion(record)}`;
-    check(this.isAuthorized(record, registration), `${subject} is unauthorized`);
+    check(this.isAuthorized(record, registration) && !this.needsPolicies(record, endorsement), `${subject} is unauthorized`);
     const [isSigned, isEndorsed] = await Promise.all([this.isSigned(record), !registration || this.isSigned(registration)]);
     check(isSigned && isEndorsed, `${subject} has an invalid signature or endorsement`);
   }

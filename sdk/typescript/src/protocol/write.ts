@@ -8,6 +8,7 @@ import {
   encode,
   fixed,
   hash,
+  hexBytes,
   type Infer,
   merge,
   optional,
@@ -60,17 +61,24 @@ const TOMBSTONE_FLAG = 1;
 const BINDING_FLAG = 2;
 const PREDECESSOR_FLAG = 4;
 const FORCED_FLAG = 8;
-const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | FORCED_FLAG);
+const POLICY_FLAG = 16;
+const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | POLICY_FLAG);
+const EncodedPolicy = refine(hexBytes(1760), (policy: Hex) => policy !== "", "write has an empty owner policy");
 
 /** The flags of a write, and the fields that depend on them. */
-const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; forced?: true; valueHash: Hex }> = {
-  write(writer, { tombstone, binding, predecessor, forced, valueHash }) {
+const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; forced?: true; policy?: Hex; valueHash: Hex }> = {
+  write(writer, { tombstone, binding, predecessor, forced, policy, valueHash }) {
     WriteFlags.write(
       writer,
-      (tombstone ? TOMBSTONE_FLAG : 0) | (binding ? BINDING_FLAG : 0) | (predecessor ? PREDECESSOR_FLAG : 0) | (forced ? FORCED_FLAG : 0),
+      (tombstone ? TOMBSTONE_FLAG : 0) |
+        (binding ? BINDING_FLAG : 0) |
+        (predecessor ? PREDECESSOR_FLAG : 0) |
+        (forced ? FORCED_FLAG : 0) |
+        (policy ? POLICY_FLAG : 0),
     );
     if (binding) Binding.write(writer, binding);
     if (predecessor) hash.write(writer, predecessor);
+    if (policy) EncodedPolicy.write(writer, policy);
     if (!tombstone) hash.write(writer, valueHash);
   },
   read(reader) {
@@ -79,11 +87,12 @@ const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?
     const bound = flags & BINDING_FLAG ? { binding: Binding.read(reader) } : {};
     const chained = flags & PREDECESSOR_FLAG ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
     const forced = flags & FORCED_FLAG ? { forced: true as const } : {};
+    const policy = flags & POLICY_FLAG ? { policy: EncodedPolicy.read(reader) } : {};
     check(
-      !forced.forced || (tombstone && hasFormat2(bound.binding)),
-      `forced write has flags ${flags}; expected a tombstone of entry format 2`,
+      flags < FORCED_FLAG || (tombstone && hasFormat2(bound.binding) && !chained.predecessor),
+      `write has flags ${flags}; expected a tombstone of entry format 2`,
     );
-    return { tombstone, ...bound, ...chained, ...forced, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
+    return { tombstone, ...bound, ...chained, ...forced, ...policy, valueHash: tombstone ? ZERO_HASH : hash.read(reader) };
   },
 };
 
