@@ -138,23 +138,47 @@ func describeWrite(write client.WriteStatus) string {
 // returned function reports what became of them, and of any that went to a successor log. earlier are the writes at the start of the run.
 func resendEarlierWrites(command *cobra.Command, c *client.Client, earlier []client.WriteStatus) (reportOutcomes func()) {
 	pending := slices.DeleteFunc(slices.Clone(earlier), func(write client.WriteStatus) bool { return write.State != client.WritePending })
-	for _, write := range pending {
-		printProgress(command, "sending an earlier run's write of %s", describeWrite(write))
-	}
+	printWrites(command, pending, "sending an earlier run's write of %s", "sending %d writes of an earlier run")
 	c.ResendWritesAndWait(command.Context(), resendTimeout)
 	return func() {
 		current := map[protocol.OperationID]client.WriteStatus{}
 		for _, write := range c.ListWrites() {
 			current[write.OperationID] = write
 		}
+		var unresolved, applied []client.WriteStatus
 		for _, before := range earlier {
 			switch after, found := current[before.OperationID]; {
 			case after.State == client.WritePending:
-				printProgress(command, "earlier write of %s; 'tallyrod pending cancel %s' stops it", describeWrite(after), quoteShellWord(after.Key))
-			case found && (before.State == client.WritePending || after.Receipt != before.Receipt):
+				unresolved = append(unresolved, after)
+			case !found || (before.State != client.WritePending && after.Receipt == before.Receipt):
+			case after.State == client.WriteReceipted || after.State == client.WriteSaved:
+				applied = append(applied, after)
+			default:
 				printProgress(command, "earlier write of %s", describeWrite(after))
 			}
 		}
+		printWrites(command, applied, "earlier write of %s", "%d earlier writes are receipted")
+		if len(unresolved) > maxDescribedWrites {
+			printProgress(command, "%d earlier writes are still pending; 'tallyrod pending list' shows them", len(unresolved))
+			return
+		}
+		for _, write := range unresolved {
+			printProgress(command, "earlier write of %s; 'tallyrod pending cancel %s' stops it", describeWrite(write), quoteShellWord(write.Key))
+		}
+	}
+}
+
+// maxDescribedWrites is the number of writes above which a report only counts them.
+const maxDescribedWrites = 10
+
+// printWrites prints each write with writeFormat, or their number with countFormat.
+func printWrites(command *cobra.Command, writes []client.WriteStatus, writeFormat, countFormat string) {
+	if len(writes) > maxDescribedWrites {
+		printProgress(command, countFormat, len(writes))
+		return
+	}
+	for _, write := range writes {
+		printProgress(command, writeFormat, describeWrite(write))
 	}
 }
 
