@@ -80,9 +80,17 @@ func ObserveHolders(response *protocol.WriteResponse, narrowsProofs bool) (obser
 		proven, _ := response.Proof.Verify(response.Checkpoint.TreeHead) // VerifyWrite has accepted it
 		tree := protocol.PartialTree{}
 		tree.AddProof(proven)
+		// The proofs share most nodes, and each would otherwise hash the whole batch again.
+		readNode := func(node protocol.NodeID) (protocol.Hash, error) {
+			hash, err := tree.ReadNode(node)
+			if err == nil {
+				tree[node] = hash
+			}
+			return hash, err
+		}
 		for index, observation := range observations {
 			cuts := protocol.NormalizeCuts(response.Checkpoint.Size, observation.Index, observation.Index+1)
-			observations[index].Proof, _ = protocol.ProveRanges(cuts, tree.ReadNode) // the tree has that leaf
+			observations[index].Proof, _ = protocol.ProveRanges(cuts, readNode) // the tree has that leaf
 		}
 	}
 	return observations
