@@ -48,7 +48,7 @@ test("an unconfirmed conflict fails no write before a violation", async (context
 });
 
 // The servers reserve a contended key after two conflicts, so three attempts must fit the timeout of a distant client.
-test("a deletion needs only one read after each confirmed conflict", async (context) => {
+test("a deletion needs no read after a confirmed conflict", async (context) => {
   const [{ signal }, key] = [context, "demo/contended"];
   const other = await openTestClient(context, devnet);
   const routes: string[] = [];
@@ -60,7 +60,7 @@ test("a deletion needs only one read after each confirmed conflict", async (cont
   });
   const client = await openTestClient(context, devnet, { transport: mergeHedgedRequests(transport), confirmation: "require" });
   assert.equal((await client.delete(key, { signal })).version, 5);
-  assert.deepEqual(routes.slice(routes.indexOf("write")), ["write", "read", "write", "read", "write"]);
+  assert.deepEqual(routes.slice(routes.indexOf("write")), ["write", "write", "write"]);
 });
 
 test("a backup from during a call fails no applied write", async (context) => {
