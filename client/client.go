@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
@@ -26,6 +27,8 @@ type Client struct {
 	affinity        routing.Affinity
 	providerMonitor providerMonitor
 	memberBatcher   memberBatcher
+	// isOnlineKey says that the signing key has been the online key of an owner policy.
+	isOnlineKey atomic.Bool
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.

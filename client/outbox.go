@@ -247,6 +247,11 @@ func (c *Client) resumeWrites(records []outbox.Record) {
 		c.outbox.progressApplied = make(chan struct{})
 	}
 	c.log.addWriter(c, 0)
+	if slices.ContainsFunc(records, func(record outbox.Record) bool { // Only a client that acted as the owner has stored such a write.
+		return record.Write.RegistrationVersion == 0 && c.options.SigningKey != nil && record.Write.Signer == c.options.SigningKey.Public()
+	}) {
+		c.markOnlineKey()
+	}
 	c.handleOutboxEvent(outbox.Load{Records: records})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -68,23 +69,103 @@ func (c *Client) findMemberRecord(ctx context.Context, log *auditedLog, quorum [
 	}) {
 		return agreed, err
 	}
-	if err := learnPolicies(log.Log, func(queries []protocol.KeyQuery) (records []*protocol.Write, err error) {
-		batch, begin := c.joinMemberBatch(queries)
-		select {
-		case <-batch.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		quorum := batch.cosigners.FindReadQuorum(batch.responses, begin, begin+len(queries))
-		for offset := 0; offset < len(queries) && quorum != nil && err == nil; offset++ {
-			agreed, err = log.FindAgreedRecord(quorum, begin+offset, queries[offset].Key)
-			records = append(records, agreed.Record)
-		}
-		return records, errors.Join(batch.err, err)
-	}); err != nil {
+	if err := learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) { return c.readMemberRecords(ctx, log, queries) }); err != nil {
 		return agreed, err
 	}
 	return log.FindAgreedRecord(quorum, index, key)
+}
+
+// readMemberRecords returns the records of owner policies on which a quorum of the aggregators agrees.
+func (c *Client) readMemberRecords(ctx context.Context, log *auditedLog, queries []protocol.KeyQuery) (records []*protocol.Write, err error) {
+	batch, begin := c.joinMemberBatch(queries)
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if batch.err != nil {
+		return nil, batch.err
+	}
+	quorum := batch.cosigners.FindReadQuorum(batch.responses, begin, begin+len(queries))
+	if quorum == nil {
+		return nil, errors.New("no quorum of the aggregators has the same owner policies")
+	}
+	for offset, query := range queries {
+		agreed, err := log.FindAgreedRecord(quorum, begin+offset, query.Key)
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, agreed.Record)
+	}
+	return records, nil
+}
+
+// HasOwnerPolicy reports whether a quorum of the aggregators has the policy with sequence in the current log. It does not need the provider.
+func (c *Client) HasOwnerPolicy(ctx context.Context, sequence uint64) (bool, error) {
+	if err := c.network.status.awaitRecent(ctx); err != nil {
+		return false, err
+	}
+	records, err := c.readMemberRecords(ctx, c.network.current.Load(), []protocol.KeyQuery{{Key: protocol.FormatPolicyKey(sequence), KnownVersion: protocol.AnyVersion}})
+	return err == nil && records[0] != nil, err
+}
+
+// isOwner reports whether the signing key is the first key, or has turned out to be an online key. Servers refuse a replaced one.
+func (c *Client) isOwner() bool {
+	return c.options.SigningKey != nil && (c.isOnlineKey.Load() || c.options.SigningKey.Public() == c.network.genesis.Log.Descriptor.Owner)
+}
+
+// resolveOwnership returns denial unless the signing key is the owner's. It may read the owner policies, and return that error instead.
+func (c *Client) resolveOwnership(ctx context.Context, denial error) error {
+	if c.isOwner() {
+		return nil
+	} else if c.options.SigningKey == nil || c.options.Publisher != "" {
+		return denial
+	}
+	log := c.network.current.Load().Log // Every log of the directory verifies the same policies.
+	if err := learnPolicies(log, func(queries []protocol.KeyQuery) (records []*protocol.Write, err error) {
+		err = c.read(ctx, queries, true, func(*readExchange) {}, func(exchange *readExchange) {
+			for _, result := range exchange.response.Results {
+				records = append(records, result.State.Record)
+			}
+		})
+		return records, err
+	}); err != nil {
+		return fmt.Errorf("only the directory owner may make this write, and the owner policies could not be read: %w", err)
+	} else if !log.WasOwnerKey(c.options.SigningKey.Public()) {
+		return denial
+	}
+	c.changeOutbox(func(*outboxDriver) { c.markOnlineKey() })
+	return nil
+}
+
+// markOnlineKey is called with the mutex held.
+func (c *Client) markOnlineKey() {
+	c.handleOutboxEvent(outbox.OnlineKeyFound{})
+	c.isOnlineKey.Store(true)
+}
+
+// repeatAsOwner repeats the mutations that were not signed because the signing key is no publisher's, if it turns out to be an online key.
+func (c *Client) repeatAsOwner(ctx context.Context, mutations []Mutation, results []WriteResult) {
+	var denied []Mutation
+	var indexes []int
+	for index, result := range results {
+		if result.State == "" && errors.Is(result.Err, ErrUnauthorized) {
+			denied, indexes = append(denied, mutations[index]), append(indexes, index)
+		}
+	}
+	if len(denied) == 0 {
+		return
+	}
+	switch err := c.resolveOwnership(ctx, ErrUnauthorized); {
+	case err == nil:
+		for position, result := range c.applyMutations(ctx, denied) {
+			results[indexes[position]] = result
+		}
+	case !errors.Is(err, ErrUnauthorized):
+		for _, index := range indexes {
+			results[index].Err = err
+		}
+	}
 }
 
 // GetEntryFormat returns the entry format, 1 or 2, in a confirmed head of the current log.

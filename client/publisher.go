@@ -65,8 +65,8 @@ func (c *Client) RevokePublisher(ctx context.Context, name string) (WriteStatus,
 }
 
 func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, mustExist bool) (WriteStatus, error) {
-	if !c.isOwner() {
-		return WriteStatus{}, fmt.Errorf("%w: only the directory owner's key may change a publisher's registration", ErrUnauthorized)
+	if err := c.resolveOwnership(ctx, fmt.Errorf("%w: only the directory owner's key may change a publisher's registration", ErrUnauthorized)); err != nil {
+		return WriteStatus{}, err
 	}
 	callerCtx := ctx
 	ctx, cancel := withDefaultTimeout(ctx)

@@ -41,6 +41,15 @@ func (c *Client) writeOne(ctx context.Context, mutation Mutation) (WriteStatus, 
 // DefaultTimeout restarts with each request; once it expires,
 // the mutations of later requests fail with ErrUnavailable.
 func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteResult {
+	wasOwner := c.isOwner()
+	results := c.applyMutations(ctx, mutations)
+	if !wasOwner {
+		c.repeatAsOwner(ctx, mutations, results)
+	}
+	return results
+}
+
+func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []WriteResult {
 	results := make([]WriteResult, len(mutations))
 	valid, indexes := make([]outbox.Mutation, 0, len(mutations)), make([]int, 0, len(mutations))
 	for index, mutation := range mutations {
@@ -96,10 +105,6 @@ func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutatio
 		submit.Call = call.id
 		return submit
 	})
-}
-
-func (c *Client) isOwner() bool {
-	return c.options.SigningKey != nil && c.options.SigningKey.Public() == c.network.genesis.Log.Descriptor.Owner
 }
 
 func (c *Client) checkMutation(mutation Mutation) error {

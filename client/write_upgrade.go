@@ -12,8 +12,8 @@ import (
 // Upgrade activates entry format 2 in the current log, and returns once that is saved. It reports whether the log had format 1.
 // Only the directory owner may call it, and only when no client of an earlier release remains, because those cannot read format 2.
 func (c *Client) Upgrade(ctx context.Context) (wasUpgraded bool, err error) {
-	if !c.isOwner() {
-		return false, fmt.Errorf("%w: only the directory owner's key may upgrade the log", ErrUnauthorized)
+	if err := c.resolveOwnership(ctx, fmt.Errorf("%w: only the directory owner's key may upgrade the log", ErrUnauthorized)); err != nil {
+		return false, err
 	}
 	return c.saveReservedRecord(ctx, protocol.ActivationKey, func(log *protocol.Log, _ *protocol.Write) (activation *protocol.Write, err error) {
 		if !log.HasFormat2() {

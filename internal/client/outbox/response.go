@@ -268,6 +268,6 @@ func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) (isReleased
 
 // blocksAnotherSigner reports whether refused lacks a signature, and so delays an unconditional write that this client may sign.
 func (o *Outbox) blocksAnotherSigner(queue *keyQueue, refused *write, found *inspection) bool {
-	return !refused.isSigned() && (o.config.IsOwner || found.isRegistered) &&
+	return !refused.isSigned() && !o.canSign(refused) && (o.config.IsOwner || found.isRegistered) &&
 		slices.ContainsFunc(queue.pending, func(later *write) bool { return later.IsUnconditional && o.canSign(later) })
 }

@@ -14,7 +14,7 @@ const WAIT_TIMEOUT_MS = 60_000;
 
 export const runProgram = promisify(execFile);
 
-function findProgram(name: string): string {
+export function findProgram(name: string): string {
   return fileURLToPath(new URL(`../../../bin/${name}`, import.meta.url));
 }
 

@@ -1,10 +1,11 @@
 import { checkInteger, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
-import { getElement } from "../protocol/check.js";
-import { encode } from "../protocol/codec.js";
+import { getElement, isFulfilled } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
 import type { TreeHead } from "../protocol/merkle.js";
 import { MAX_READ_KEYS } from "../protocol/observation.js";
+import { learnPolicies } from "../protocol/owner-policy.js";
 import {
   ANY_VERSION,
   deriveNonce,
@@ -46,6 +47,12 @@ export function clearAmbiguousVersions(log: Log, queries: KeyQuery[]): KeyQuery[
   );
 }
 
+async function readUnverified({ context: { network } }: Exchanger, { scope }: Call, queries: KeyQuery[]): Promise<(Write | undefined)[]> {
+  const request = encode(ReadRequest, { nonce: generateRandomHex(32), queries, views: listViews([]) });
+  const { encoded } = await network.nodes.callServer(scope, network.provider, { route: "/v1/read", request, isWrite: false });
+  return decode(ReadResponse, encoded).results.map(({ state }) => state.record);
+}
+
 /** Makes one verified read. */
 export function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], hooks?: ReadHooks): Promise<ExchangeResult<ReadResponse>> {
   return exchanger.run(call, ReadResponse, (views, log) => {
@@ -60,7 +67,12 @@ export function readKeys(exchanger: Exchanger, call: Call, queries: KeyQuery[], 
       queriedKeys: queries.map(({ key }) => key),
       recordCount: queries.every(({ knownVersion }) => knownVersion === ANY_VERSION) ? queries.length : 0,
       request: encode(ReadRequest, request),
-      verify: (log, response) => verifyRead(log, views, request, response),
+      async verify(log, response) {
+        // A record whose policy is still missing is rejected like any forged one.
+        if (response.results.some(({ state, endorsement }) => log.needsPolicies(state.record, endorsement)))
+          await isFulfilled(learnPolicies(log, (page) => readUnverified(exchanger, call, page)));
+        return verifyRead(log, views, request, response);
+      },
       observe: (response) => observeRead(request, response),
     };
   });
