@@ -1,11 +1,9 @@
 package client
 
 import (
-	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/routing"
-	"github.com/tallyrod/tallyrod/internal/net/transport"
 )
 
 // A client that needs an auditor once needs it again during the same fault, when its handshakes are scarce.
@@ -31,25 +29,4 @@ func (l *auditedLog) closeSpareConnections(current *routing.Node) {
 			node.CloseIfUnused(spareConnectionTimeout)
 		}
 	}
-}
-
-// newDatagramOptions returns nil if datagrams would bypass the application's Dial.
-func (n *Network) newDatagramOptions(routes []string) *transport.DatagramOptions {
-	options := &transport.DatagramOptions{Routes: routes, Network: &n.datagramNetwork, Dial: n.options.DialDatagrams, GetTimeout: n.roundTrip.GetDatagramTimeout}
-	if options.Dial == nil && n.options.Dial != nil {
-		return nil
-	} else if options.Dial == nil {
-		options.Dial = transport.DialUDP
-	}
-	return options
-}
-
-func (n *Network) selectDatagramOptions(key nodeKey) *transport.DatagramOptions {
-	if key.kind != kindAuditor {
-		return nil
-	}
-	if slices.Contains(n.genesis.Validators, key.Endpoint) {
-		return n.validatorDatagrams
-	}
-	return n.aggregatorDatagrams
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
-	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -19,8 +18,6 @@ const (
 	quorumTimeout = 5 * time.Second
 	// uploadTimeout allows 64 receipts on a slow uplink.
 	uploadTimeout = 3 * time.Second
-	// uploadHedgeDelay leaves most of that to a connection. Datagrams of several fragments may be lost although the query passed.
-	uploadHedgeDelay = uploadTimeout / 3
 )
 
 var (
@@ -262,7 +259,7 @@ func offerReceipts[T any](ctx context.Context, aggregator *routing.Node, uploads
 		return true
 	}
 	timeout := time.Duration(len(uploads)) * uploadTimeout
-	ctx, cancel := context.WithTimeout(transport.WithDatagramHedgeDelay(context.WithoutCancel(ctx), uploadHedgeDelay), timeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
 	defer cancel()
 	retryEnd := time.Now().Add(uploadTimeout)
 	sendRemaining := func(ctx context.Context, _ *routing.Node) (isUploaded bool, refusal error) {

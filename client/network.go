@@ -12,7 +12,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/net/datagram"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -42,9 +41,6 @@ type Network struct {
 	deliveryLimiter routing.Limiter
 	roundTrip       routing.RoundTrip
 	directPosts     *rate.Limiter
-	// The datagram options are nil if the Network sends none.
-	aggregatorDatagrams, validatorDatagrams *transport.DatagramOptions
-	datagramNetwork                         transport.DatagramNetwork
 	// current is the directory's latest known log.
 	current          atomic.Pointer[auditedLog]
 	refresh          sharedFetch[*ledgerState]
@@ -106,7 +102,7 @@ func (r *nodeSet) getServers() []protocol.Endpoint {
 type nodeKind uint8
 
 const (
-	// kindAuditor is an aggregator or a validator. Only those get datagrams.
+	// kindAuditor is an aggregator or a validator.
 	kindAuditor nodeKind = iota
 	kindServer
 	// kindEdge is separate because the provider may name and remove edges at will.
@@ -148,7 +144,6 @@ func newValidatedNetwork(genesis *protocol.Genesis, ledgerID protocol.Hash, opti
 		nodes:       map[nodeKey]*routing.Node{}, logs: map[protocol.Hash]*auditedLog{},
 	}
 	n.status = newStatusChecker(n)
-	n.aggregatorDatagrams, n.validatorDatagrams = n.newDatagramOptions(datagram.AggregatorRoutes), n.newDatagramOptions(datagram.ValidatorRoutes)
 	if options.RoundTrip > 0 {
 		n.roundTrip.AddSample(options.RoundTrip)
 	}
@@ -202,7 +197,7 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 		target := key.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
-			Dial: n.options.Dial, SessionCache: n.getTicketCache(target), Datagrams: n.selectDatagramOptions(key),
+			Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
 		})
 		if err != nil {
 			return nil, err

@@ -19,9 +19,9 @@ type NetworkOptions struct {
 	MaxConnections int
 	// RoundTrip is the first estimate for hedging and timeouts (default: the one in a client's Store, or else 600 ms).
 	RoundTrip time.Duration
-	// Dial, if set, opens each connection, below TLS. No traffic bypasses it unless DialDatagrams is set too.
+	// Dial, if set, opens each connection, below TLS. No traffic bypasses it.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
-	// DialDatagrams, if set, opens each connected UDP socket, for a small call to an aggregator or a validator. After an error the call uses HTTPS.
+	// Deprecated: DialDatagrams is never called, because the SDK sends no UDP.
 	DialDatagrams func(ctx context.Context, address string) (net.Conn, error)
 }
 

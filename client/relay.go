@@ -11,6 +11,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// maxAggregatorRelayMargin is low, because the provider can inflate the round trip.
+const maxAggregatorRelayMargin = 700 * time.Millisecond
+
 // extendRelayTimeout allows for a connection that is busy or closed. It adds at most
 // session.RelayTimeout, because the provider can inflate the round trip to make an attestation miss its window.
 func (n *Network) extendRelayTimeout(timeout time.Duration) time.Duration {
@@ -29,17 +32,17 @@ func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affin
 }
 
 // callAggregatorRelay is callRelay to the member of group that the client asks first about its views.
-// It is only for datagrams: a connection to a slow member would cost more than the relay saves.
+// It needs an open connection: a new one to a slow member would cost more than the relay saves.
 func (n *Network) callAggregatorRelay(ctx context.Context, timeout time.Duration, group protocol.AggregatorGroup, seed uint32, route string, request []byte, response wire.Message) error {
 	members, err := n.getNodes(group)
 	if err != nil {
 		return err
 	}
 	aggregator := routing.OrderNodes(members, seed)[0]
-	if !aggregator.HasDatagrams() {
+	if !aggregator.HasConnection() {
 		return errors.ErrUnsupported
 	}
-	ctx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, timeout+n.roundTrip.GetDatagramTimeout(), 1.0/3))
+	ctx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, min(n.roundTrip.ExtendTimeout(timeout), timeout+maxAggregatorRelayMargin), 1.0/3))
 	defer cancel()
 	if err = (relayNode{aggregator}).callWire(ctx, route, request, response); ctx.Err() != nil {
 		aggregator.MarkSlow()

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
-	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -68,7 +67,7 @@ func (n *Network) shareReport(request *session.ReportRequest) session.ReportResu
 }
 
 func (n *Network) callReportRoute(request *session.ReportRequest) session.ReportResult {
-	ctx, cancel := context.WithTimeout(transport.WithDatagramHedgeDelay(n.ctx, uploadHedgeDelay), reportTimeout)
+	ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
 	defer cancel()
 	var answer protocol.ReportAnswer
 	if member, err := n.getNode(request.Cosigners.Group[request.Member]); err != nil || member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer) != nil {

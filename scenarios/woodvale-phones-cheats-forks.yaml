@@ -25,20 +25,20 @@ cheats:
   - {at: 18s, kind: padded_branch, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 18s, kind: split_view, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 18s, kind: drop_write, target: revoked_key, victim: online, count: 5, during_fork: true}
-  - {at: 18s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true, drop_datagrams: true}
+  - {at: 18s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 34s, kind: stale_read, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 34s, kind: padded_branch, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 34s, kind: split_view, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 34s, kind: drop_write, target: revoked_key, victim: online, count: 5, during_fork: true}
-  - {at: 34s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true, drop_datagrams: true}
+  - {at: 34s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 50s, kind: stale_read, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 50s, kind: padded_branch, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 50s, kind: split_view, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 50s, kind: drop_write, target: revoked_key, victim: online, count: 5, during_fork: true}
-  - {at: 50s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true, drop_datagrams: true}
+  - {at: 50s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 66s, kind: stale_read, target: revoked_key, victim: online, count: 5, during_fork: true}
   - {at: 66s, kind: padded_branch, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 66s, kind: split_view, target: cold_key, victim: online, count: 5, during_fork: true}
   - {at: 66s, kind: drop_write, target: revoked_key, victim: online, count: 5, during_fork: true}
-  - {at: 66s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true, drop_datagrams: true}
+  - {at: 66s, kind: false_not_found, target: revoked_key, victim: online, count: 5, during_fork: true}
 expect: {convicted: true, unverified: false}

@@ -25,5 +25,5 @@ cheats:
   - {at: 32s, kind: padded_branch, target: cold_key, victim: online, count: 20, every: 1500ms, jitter: 1500ms}
   - {at: 32s, kind: split_view, target: cold_key, victim: online, count: 20, every: 1500ms, jitter: 1500ms}
   - {at: 32s, kind: drop_write, target: revoked_key, victim: online, count: 20, every: 1500ms, jitter: 1500ms}
-  - {at: 32s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 1500ms, jitter: 1500ms, drop_datagrams: true}
+  - {at: 32s, kind: false_not_found, target: revoked_key, victim: online, count: 20, every: 1500ms, jitter: 1500ms}
 expect: {convicted: true, unverified: false}

@@ -9,7 +9,7 @@ import (
 // TimeoutHeader has the milliseconds for which the client will still wait for the response.
 const TimeoutHeader = "Tallyrod-Timeout"
 
-// The retry time ends a refusal's text, so HTTP, streams and datagrams share one encoding.
+// The retry time ends a refusal's text, so HTTP and streams share one encoding.
 const retryPrefix, retrySuffix = "; retry after ", " ms"
 
 // ParseMilliseconds returns 0 unless text is a decimal uint32.

@@ -53,9 +53,3 @@ func (r *RoundTrip) getHedgeDelay() time.Duration {
 	estimate, _ := r.Get()
 	return estimate + min(max(4*time.Duration(r.variation.Load()), minHedgeMargin), maxHedgeMargin)
 }
-
-// GetDatagramTimeout returns the time after which a datagram counts as lost. It has a low bound, because the provider can inflate the estimate.
-func (r *RoundTrip) GetDatagramTimeout() time.Duration {
-	const maxDatagramTimeout = 700 * time.Millisecond
-	return min(r.getHedgeDelay(), maxDatagramTimeout)
-}

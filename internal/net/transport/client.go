@@ -49,8 +49,6 @@ type ClientOptions struct {
 	SessionCache tls.ClientSessionCache
 	// Dial opens each connection (default [DialTCP]).
 	Dial DialFunc
-	// Datagrams, if set, selects routes that [Client.Call] tries over UDP first.
-	Datagrams *DatagramOptions
 }
 
 // roundTripper is a pool of connections to one server.
@@ -63,17 +61,16 @@ type roundTripper interface {
 type response struct {
 	status int
 	body   []byte
-	// lacksRefusalHeader is false on a stream and in a datagram, whose responses are always the node's.
+	// lacksRefusalHeader is false on a stream, whose responses are always the node's.
 	lacksRefusalHeader bool
 }
 
 // Client calls one endpoint. It connects on demand, replaces failed
 // connections, and is meant to be shared by any number of goroutines.
 type Client struct {
-	endpoint  protocol.Endpoint
-	filter    func(route string) error
-	pool      roundTripper
-	datagrams *datagramPath
+	endpoint protocol.Endpoint
+	filter   func(route string) error
+	pool     roundTripper
 }
 
 // NewClient validates endpoint and returns a client without connecting. An
@@ -84,7 +81,7 @@ func NewClient(endpoint protocol.Endpoint, options ClientOptions) (*Client, erro
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{endpoint: endpoint, filter: options.Filter, datagrams: newDatagramPath(target, endpoint.PublicKey, options.Datagrams)}
+	client := &Client{endpoint: endpoint, filter: options.Filter}
 	if options.Stream {
 		client.pool = newStreamPool(target, options, framing.PublicFlushInterval)
 	} else {
@@ -105,10 +102,6 @@ func (c *Client) HasConnection() bool { return c.pool.hasConnection() }
 func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte, error) {
 	if err := cmp.Or(ctx.Err(), framing.CheckRequest(route, len(request)), c.filterCall(route)); err != nil {
 		return nil, err
-	}
-	if c.datagrams.acceptsCall(route, request) {
-		result, err := c.datagrams.roundTrip(ctx, c.pool, route, request)
-		return c.convertResult(ctx, route, result, err)
 	}
 	result, err := c.pool.roundTrip(ctx, route, request)
 	return c.convertResult(ctx, route, result, err)
@@ -154,11 +147,7 @@ func newRefusal(status int, body []byte) error {
 }
 
 // Close closes all connections and fails current and later calls.
-func (c *Client) Close() {
-	if c.pool.close(); c.datagrams != nil {
-		c.datagrams.cancel()
-	}
-}
+func (c *Client) Close() { c.pool.close() }
 
 func (c *Client) filterCall(route string) error {
 	if c.filter == nil {

@@ -11,7 +11,6 @@
 //
 // A [Client] calls a public endpoint in either way. A [Peer] is a stream client
 // that authenticates with a node key and can also send one-way messages.
-// A few small routes are also served over UDP: see [DatagramOptions].
 //
 // A frame is a 15-byte big-endian header, a route and a payload:
 //

@@ -67,7 +67,7 @@ func (t *trial) newTargetedSession(ctx context.Context, isWritten bool) (_ *targ
 	if t.cheat.Victim == scenario.VictimOnline {
 		// Any other cheat could convict the log before this one, and then no client with default options reads.
 		session.failsClosed = t.cheat.Kind == scenario.CheatStaleRead && t.options.IsOnlyCheat
-		options.FailsClosed, options.DropsDatagrams = session.failsClosed, t.cheat.DropsDatagrams
+		options.FailsClosed = session.failsClosed
 		if options.EndpointOverrides, err = session.startFrontEnd(); err != nil {
 			return nil, err
 		}

@@ -47,9 +47,9 @@ func (c *skewedClock) Now() time.Time { return time.Now().Add(c.offset) }
 
 // clientSettings are the SDK's options and the fields of [ClientOptions] that the generator applies.
 type clientSettings struct {
-	options                     client.Options
-	failsClosed, dropsDatagrams bool
-	endpointOverrides           map[string]string
+	options           client.Options
+	failsClosed       bool
+	endpointOverrides map[string]string
 }
 
 // newClient creates the client with a global index, from which the seed derives its key and clock offset.
@@ -76,7 +76,7 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 		}
 	}
 	if settings.endpointOverrides != nil {
-		c.device = &device{options: options, endpointOverrides: settings.endpointOverrides, dropsDatagrams: settings.dropsDatagrams}
+		c.device = &device{options: options, endpointOverrides: settings.endpointOverrides}
 		return c, c.openSession()
 	}
 	if phase != history.PhaseLoad || !g.hasIndependentClients() {
@@ -87,7 +87,6 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	if bounds := g.scenario.Readers.RoundTrip; len(bounds) > 0 {
 		c.device.roundTrip = bounds[0] + time.Duration(random.Int64N(int64(bounds[1]-bounds[0])+1))
 	}
-	c.device.isHTTPSOnly = random.Float64() < g.scenario.Readers.HTTPSOnlyFraction
 	if options.SigningKey != nil {
 		return c, c.openSession()
 	}

@@ -212,8 +212,6 @@ type ClientOptions struct {
 	WithoutReceipts bool
 	// FailsClosed leaves ContinueAfterViolation off.
 	FailsClosed bool
-	// DropsDatagrams loses all UDP traffic of a client with EndpointOverrides.
-	DropsDatagrams bool
 	// EndpointOverrides, if set, gives the client connections of its own, with these overrides.
 	EndpointOverrides map[string]string
 	// OnAttestation, if set, is called after an attestation is recorded. It must not block.
@@ -229,7 +227,7 @@ func (g *Generator) NewClient(options ClientOptions) (*Client, error) {
 	if name, _, _ := strings.Cut(options.PublisherOf, "/"); name != "" {
 		sdkOptions.SigningKey = g.derivePublisherKey(name)
 	}
-	return g.newExtraClient(history.PhaseExtra, clientSettings{sdkOptions, options.FailsClosed, options.DropsDatagrams, options.EndpointOverrides})
+	return g.newExtraClient(history.PhaseExtra, clientSettings{sdkOptions, options.FailsClosed, options.EndpointOverrides})
 }
 
 // newExtraClient numbers its clients after the scheduled ones, interleaved across the shards.

@@ -25,8 +25,6 @@ type device struct {
 	options           client.Options
 	endpointOverrides map[string]string
 	roundTrip         time.Duration
-	// A device that isHTTPSOnly sends no datagram. One that dropsDatagrams does not know that they are lost.
-	isHTTPSOnly, dropsDatagrams bool
 	// mutex is read-locked during a call of the SDK, and locked to open or close the session.
 	mutex sync.RWMutex
 	// network is nil between sessions.
@@ -63,7 +61,6 @@ func (c *Client) openSession() (err error) {
 		c.countScheduled(&g.counters.connections)
 		return dialWithRoundTrip(ctx, address, c.ID, c.device.roundTrip)
 	}
-	options.DialDatagrams = c.device.dialDatagrams
 	network, err := g.network.NewIsolatedNetwork(options)
 	if err != nil {
 		return err

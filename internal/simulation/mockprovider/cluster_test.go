@@ -20,7 +20,6 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
-	"github.com/tallyrod/tallyrod/internal/net/datagram"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
@@ -68,7 +67,7 @@ func skipUnlessFull(t *testing.T) {
 // startCluster starts 4 validators, the provider and the honest aggregators. The faulty one is down until a test starts it.
 func startCluster(t *testing.T) *cluster { return startClusterWithScheme(t, "http") }
 
-// startClusterWithScheme takes the URL scheme of the faulty aggregator, which gets datagrams only with "https".
+// startClusterWithScheme takes the URL scheme of the faulty aggregator.
 func startClusterWithScheme(t *testing.T, faultyScheme string) *cluster {
 	t.Parallel()
 	c, directory := &cluster{T: t, genesis: protocoltest.NewGenesis(1)}, t.TempDir()
@@ -142,7 +141,7 @@ func (c *cluster) waitForCosigning(members ...int) {
 func (c *cluster) startFaultyAggregator(register func(*inbound.Server)) {
 	var options inbound.ServerOptions
 	if strings.HasPrefix(c.cosigners.Group[faultyMember].URL, "https:") {
-		options = inbound.ServerOptions{Key: faultyKey, DatagramRoutes: datagram.AggregatorRoutes}
+		options = inbound.ServerOptions{Key: faultyKey}
 	}
 	listener := must(inbound.Listen(c.aggregators[faultyMember].ListenAddress, options))
 	register(listener)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/bits"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,52 +49,82 @@ func TestEveryRepeatOfAViewQueryIsSent(t *testing.T) {
 	stale.appendTicks(paddingCount)
 	c.answerViewsFalsely(stale)
 	var dialCounts sync.Map
-	victim := c.newClientOnNetwork(client.NetworkOptions{
-		Dial: c.dialAllButHonestMembers,
-		DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
-			dialCount, _ := dialCounts.LoadOrStore(address, new(atomic.Int32))
-			if hasAddress(c.cosigners.Group, address) && dialCount.(*atomic.Int32).Add(1) <= failureCount {
-				return nil, errors.ErrUnsupported
-			}
-			return transport.DialUDP(ctx, address)
-		},
-	}, client.Options{ManualAttestation: true})
+	victim := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialHonestMembersIf(func(address string) bool {
+		dialCount, _ := dialCounts.LoadOrStore(address, new(atomic.Int32))
+		return dialCount.(*atomic.Int32).Add(1) > failureCount
+	})}, client.Options{ManualAttestation: true})
 	c.requireConviction(c.readStale(victim, stale, 1), victimKey)
 }
 
-func (c *cluster) dialAllButHonestMembers(ctx context.Context, address string) (net.Conn, error) {
-	if hasAddress(c.cosigners.Group[faultyMember+1:], address) {
-		return nil, errors.ErrUnsupported
+func hasAddress(endpoints []protocol.Endpoint, address string) bool {
+	return slices.ContainsFunc(endpoints, func(endpoint protocol.Endpoint) bool { return endpoint.URL == "https://"+address })
+}
+
+// dialHonestMembersIf fails each dial of an honest member for which isReachable is false.
+func (c *cluster) dialHonestMembersIf(isReachable func(address string) bool) transport.DialFunc {
+	return func(ctx context.Context, address string) (net.Conn, error) {
+		if hasAddress(c.cosigners.Group[faultyMember+1:], address) && !isReachable(address) {
+			return nil, errors.ErrUnsupported
+		}
+		return transport.DialTCP(ctx, address)
 	}
-	return transport.DialTCP(ctx, address)
+}
+
+// filteredConn sends only the writes for which filter returns true.
+type filteredConn struct {
+	net.Conn
+	filter func(byteCount int) bool
+}
+
+func (c filteredConn) Write(data []byte) (int, error) {
+	if !c.filter(len(data)) {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestWithheldConfirmationArrivesFromTheAggregators(t *testing.T) {
+	c := startCluster(t)
+	c.provider.withholdConfirmations()
+	reader := c.newClient(client.Options{Confirmation: client.ConfirmationRequire})
+	c.waitUntil("a confirmed read", func() bool {
+		item, err := reader.Get(c.Context(), victimKey)
+		return err == nil && item.Confirmed
+	})
+	c.waitUntil("a covered attestation", func() bool {
+		_, err := reader.Attest(c.Context())
+		return err == nil
+	})
 }
 
 // The honest members hold the retirement, and the faulty one calls the status normal. One validator could hide the retirement.
 func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 	t.Parallel()
-	for name, countCopies := range map[string]func(index, count byte) int{
-		"prompt answers": func(_, _ byte) int { return 1 },
+	for name, filterWrite := range map[string]func(byteCount int) bool{
+		"prompt answers": func(int) bool { return true },
 		// The provider causes this by spending the budget for receipts.
-		"slow upload": func(index, _ byte) int {
-			if index == 1 {
+		"slow upload": func(byteCount int) bool {
+			if byteCount > 1200 {
 				time.Sleep(2100 * time.Millisecond)
 			}
-			return 1
+			return true
 		},
-		"echo without answer": func(_, count byte) int { return max(0, 1-int(count)) },
+		"no answer": func(int) bool { return false },
 	} {
 		t.Run(name, func(t *testing.T) {
 			skipUnlessFull(t)
 			c := startCluster(t)
 			var isRetired atomic.Bool
 			var statusQueryCount atomic.Int32
-			reader := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
-				if isRetired.Load() && hasAddress(c.cosigners.Group, address) {
-					return c.newUnreliableDial(countCopies)(ctx, address)
-				} else if isRetired.Load() {
-					statusQueryCount.Add(1)
-				}
-				return transport.DialUDP(ctx, address)
+			reader := c.newClientOnNetwork(client.NetworkOptions{Dial: func(ctx context.Context, address string) (net.Conn, error) {
+				socket, err := transport.DialTCP(ctx, address)
+				countQuery := sync.OnceFunc(func() { statusQueryCount.Add(1) })
+				return filteredConn{socket, func(byteCount int) bool {
+					if isRetired.Load() && hasAddress(c.genesis.Validators, address) {
+						countQuery()
+					}
+					return !isRetired.Load() || !hasAddress(c.cosigners.Group, address) || filterWrite(byteCount)
+				}}, err
 			}}, client.Options{ManualAttestation: true})
 			must(reader.Get(c.Context(), otherKey))
 			c.attestSession(reader)
@@ -129,12 +160,7 @@ func TestPrivateEvidencePreventsNoConviction(t *testing.T) {
 			hasAnswered.Store(true)
 		})
 	})
-	victim := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialAllButHonestMembers, DialDatagrams: func(ctx context.Context, address string) (net.Conn, error) {
-		if hasAddress(c.cosigners.Group, address) && !hasAnswered.Load() {
-			return nil, errors.ErrUnsupported
-		}
-		return transport.DialUDP(ctx, address)
-	}}, client.Options{ManualAttestation: true})
+	victim := c.newClientOnNetwork(client.NetworkOptions{Dial: c.dialHonestMembersIf(func(string) bool { return hasAnswered.Load() })}, client.Options{ManualAttestation: true})
 	c.requireConviction(c.readStale(victim, stale, 1), victimKey)
 }
 

@@ -205,7 +205,7 @@ type Cheat struct {
 	DuringFork bool `yaml:"during_fork"`
 	// ForkDelay is the time from the cheat to the last block before its fork.
 	ForkDelay time.Duration `yaml:"fork_delay"`
-	// DropsDatagrams puts an online victim on a network that silently drops UDP.
+	// DropsDatagrams has no effect: no client sends UDP. Scenarios of the third release set it.
 	DropsDatagrams bool `yaml:"drop_datagrams"`
 	// KillAfter is the time from the cheat to the end of an online victim's process.
 	KillAfter time.Duration `yaml:"kill_after"`

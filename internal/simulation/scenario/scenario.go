@@ -162,7 +162,7 @@ type Readers struct {
 	Connections  ConnectionMode            `yaml:"connections"`
 	// RoundTrip is empty, or the least and the greatest emulated round trip of an independent client.
 	RoundTrip []time.Duration `yaml:"round_trip"`
-	// HTTPSOnlyFraction of the independent clients send no datagrams, as in a browser or behind a proxy.
+	// HTTPSOnlyFraction has no effect: every client uses only HTTPS. Scenarios of the third release set it.
 	HTTPSOnlyFraction float64 `yaml:"https_only_fraction"`
 }
 

@@ -133,15 +133,11 @@ func (s *Scenario) validateTraffic() error {
 		checkRange("readers.boundary_spread", s.Readers.BoundarySpread, 0, s.Ledger.GetParameters().EpochDuration()),
 		checkChoice("readers.confirmation", s.Readers.Confirmation, client.ConfirmationRequire, client.ConfirmationWait, client.ConfirmationBackground),
 		s.Readers.validateConnections(),
-		checkRange("readers.https_only_fraction", s.Readers.HTTPSOnlyFraction, 0, 1),
 		checkRange("readers.clock_skew", s.Readers.ClockSkew, 0, 3650*maxDuration))
 }
 
 func (r *Readers) validateConnections() error {
 	const maxRoundTrip = 2 * time.Second
-	if r.HTTPSOnlyFraction != 0 && r.Connections != ConnectionsIndependent {
-		return fmt.Errorf("readers.https_only_fraction is %v with %s connections; expected independent connections", r.HTTPSOnlyFraction, r.Connections)
-	}
 	if err := checkChoice("readers.connections", r.Connections, ConnectionsShared, ConnectionsIndependent); err != nil || len(r.RoundTrip) == 0 {
 		return err
 	}
@@ -236,8 +232,8 @@ func (s *Scenario) validateCheat(cheat *Cheat) error {
 	if cheat.ForkDelay != 0 && (!cheat.DuringFork || cheat.Victim != VictimOnline) {
 		return fmt.Errorf("fork_delay needs during_fork, and victim %s", VictimOnline)
 	}
-	if (cheat.DropsDatagrams || cheat.Confirmation != "" || cheat.KillAfter != 0 || cheat.Delay != 0) && cheat.Victim != VictimOnline {
-		return fmt.Errorf("drop_datagrams, confirmation, kill_after and delay need victim %s", VictimOnline)
+	if (cheat.Confirmation != "" || cheat.KillAfter != 0 || cheat.Delay != 0) && cheat.Victim != VictimOnline {
+		return fmt.Errorf("confirmation, kill_after and delay need victim %s", VictimOnline)
 	}
 	if cheat.KillAfter != 0 && cheat.Kind != CheatStaleRead && cheat.Kind != CheatPaddedBranch {
 		return fmt.Errorf("kill_after is set for kind %s; expected %s or %s", cheat.Kind, CheatStaleRead, CheatPaddedBranch)
