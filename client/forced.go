@@ -144,7 +144,7 @@ func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcemen
 		log := c.network.current.Load()
 		if e.deletion.Log != log.Log {
 			e.deletion = enforcement.Deletion{
-				Log: log.Log, Key: e.mutation.Key, SigningKey: c.options.SigningKey, IsOwner: c.isOwner(),
+				Log: log.Log, Key: e.mutation.Key, SigningKey: c.options.SigningKey, IsOwner: c.checkOwnershipAtMembers(ctx),
 				OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
 			}
 		}

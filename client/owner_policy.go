@@ -114,9 +114,22 @@ func (c *Client) isOwner() bool {
 	return c.options.SigningKey != nil && (c.isOnlineKey.Load() || c.options.SigningKey.Public() == c.network.genesis.Log.Descriptor.Owner)
 }
 
+// checkOwnershipAtMembers is isOwner after a read of the owner policies from the aggregators, so that a provider cannot stop a revocation by refusing it.
+func (c *Client) checkOwnershipAtMembers(ctx context.Context) bool {
+	if c.isOwner() || c.options.SigningKey == nil || c.options.Publisher != "" {
+		return c.isOwner()
+	}
+	log := c.network.current.Load()
+	_ = learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) { return c.readMemberRecords(ctx, log, queries) })
+	if log.WasOwnerKey(c.options.SigningKey.Public()) {
+		c.changeOutbox(func(*outboxDriver) { c.markOnlineKey() })
+	}
+	return c.isOwner()
+}
+
 // resolveOwnership returns denial unless the signing key is the owner's. It may read the owner policies, and return that error instead.
 func (c *Client) resolveOwnership(ctx context.Context, denial error) error {
-	if c.isOwner() {
+	if c.checkOwnershipAtMembers(ctx) {
 		return nil
 	} else if c.options.SigningKey == nil || c.options.Publisher != "" {
 		return denial

@@ -137,14 +137,36 @@ func TestRootsReplaceAStolenOnlineKey(t *testing.T) {
 	c.waitUntilConsistent(reader, 1)
 }
 
-func TestMigrationAddsAPolicyThatTheProviderNeverStored(t *testing.T) {
-	t.Parallel()
-	c := startOwnerCluster(t, 0)
+// applyFirstPolicy makes stolen.key the online key.
+func (c *ownerCluster) applyFirstPolicy() {
 	roots := strings.Join([]string{c.generateKey("root0"), c.generateKey("root1"), c.generateKey("root2")}, ",")
 	c.runCommand("owner propose first.json --threshold 2 --root " + roots + " --online-key " + c.generateKey("stolen"))
 	c.runCommand("owner sign first.json --key-file nodes/owner.key")
 	c.signRequests("first.json")
 	c.runCommand("owner apply first.json first.json-copy.json")
+}
+
+func TestOnlineKeyForcesDeletionsWithoutTheProvider(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "value", "put demo/key")
+	c.applyFirstPolicy()
+	c.killNodes(deployment.RoleServer)
+	for index, arguments := range []string{"delete demo/key", "publisher revoke demo"} {
+		t.Run(strings.Fields(arguments)[0], func(t *testing.T) {
+			t.Parallel()
+			_, message := (&testDirectory{T: t, path: c.path}).runWithCode(1, "", fmt.Sprint(arguments, " --config stolen.yaml --state-directory state", index))
+			if !strings.Contains(message, "the aggregators enforce it") {
+				t.Errorf("the command failed with %q; expected a forced deletion", message)
+			}
+		})
+	}
+}
+
+func TestMigrationAddsAPolicyThatTheProviderNeverStored(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.applyFirstPolicy()
 	c.runWithCode(0, "stolen", "put by-stolen-key --config stolen.yaml --wait saved")
 	c.runCommand("owner propose second.json --online-key " + c.generateKey("online"))
 	c.signRequests("second.json")
