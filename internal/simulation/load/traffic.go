@@ -25,7 +25,7 @@ const (
 	minReadsInFlight  = 6000
 	minWritesInFlight = 2048
 	// independentSpan is added for independent clients, which do not wait for each other when all their calls take longer.
-	independentSpan = 100 * time.Millisecond
+	independentSpan = 5 * time.Second
 	maxBacklog      = 10 * time.Second
 	maxQueueLength  = 8 << 20
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
