@@ -63,6 +63,10 @@ func (c *ownerCluster) waitUntilWritePruned(role deployment.Role, key string, ve
 // wipeNode restarts n with an empty disk, and waits until it logs message.
 func (c *ownerCluster) wipeNode(n *deployment.Node, message string) {
 	injectFault(c.T, c.cluster, devnet.Fault{Kind: devnet.FaultWipeDisk, NodeNames: []string{n.Name}})
+	c.waitUntilLogged(n, message)
+}
+
+func (c *ownerCluster) waitUntilLogged(n *deployment.Node, message string) {
 	testutil.WaitUntil(c.T, commandTimeout, n.Name+" logs "+message, func() bool {
 		content, err := os.ReadFile(c.getPath("logs/" + n.Name + ".log"))
 		return err == nil && strings.Contains(string(content), message)

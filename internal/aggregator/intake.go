@@ -331,7 +331,9 @@ func (i *intake) compareBatch(batch []*submission) {
 		for _, view := range submitted.attestation.Views {
 			status, err := audit.CompareView(i.log, view.TreeHead)
 			if err != nil {
-				i.stop(err)
+				if !audit.IsArchived(err) {
+					i.stop(err)
+				}
 				return err
 			}
 			if status != protocol.ViewMatched {

@@ -102,7 +102,7 @@ func (a *aggregator) handleGossip(_ context.Context, request *peerRequest) (wire
 		return nil, err
 	}
 	views, err := audit.ListUnmatchedViews(a.log, a.identity, gossip.Views)
-	if err != nil {
+	if err != nil && !audit.IsArchived(err) {
 		return nil, err
 	}
 	if a.log.isDiskFull.Load() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const queuedViewsInterval = time.Second
@@ -21,7 +22,13 @@ func (a *aggregator) pollQueuedViews(validator int) {
 			continue
 		}
 		// Only a faulty validator lists a view that the server did not sign.
-		if views, err := audit.ListUnmatchedViews(a.log, a.identity, page.Views); err == nil {
+		var views []protocol.Checkpoint
+		err = a.log.RetryWithHashes(a.ctx, func() (err error) {
+			views, err = audit.ListUnmatchedViews(a.log, a.identity, page.Views)
+			return err
+		})
+		// A view that stays archived waits for its block, so that it delays no later one.
+		if err == nil || audit.IsArchived(err) {
 			if request.Cursor = page.NextCursor; len(views) > 0 {
 				a.step(func(core *audit.Core) { core.ReceiveGossip(&audit.Gossip{Views: views}) })
 			}

@@ -32,6 +32,9 @@ func (a *aggregator) followLog() error {
 	})
 	if a.log.sharedValues != nil {
 		a.goroutines.Go(func() { a.log.sharedValues.RunUploads(a.ctx, a.node.Logger) })
+		a.goroutines.Go(func() {
+			_ = a.log.bucket.RunHashUploads(a.ctx, a.log.Store, min(a.config.EntryRetention/4, maxRetentionInterval), a.node.Logger) // It ends only with the node.
+		})
 	}
 	a.goroutines.Go(func() { a.stop(a.deleteReplacedValues()) })
 	return a.log.follower.Run(a.ctx)

@@ -205,7 +205,7 @@ func (c *Core) getEpochMillis() uint64 {
 
 // checkLogError reports whether err is nil, and records it unless it only says that data is absent.
 func (c *Core) checkLogError(err error) bool {
-	if err != nil && !isAbsent(err) {
+	if err != nil && !isAbsent(err) && !IsArchived(err) {
 		c.err = cmp.Or(c.err, err)
 	}
 	return err == nil

@@ -13,8 +13,10 @@ import (
 
 // memoryLog is an audit.Log that copies a server's log.
 type memoryLog struct {
-	entries *protocoltest.Log
-	status  audit.LogStatus
+	// archivedSize is the size below which the hashes are in a bucket that does not answer.
+	archivedSize uint64
+	entries      *protocoltest.Log
+	status       audit.LogStatus
 	// baseSize is the size below which hashes count as pruned.
 	baseSize uint64
 	// valuesSize, unless it is 0, is the size beyond which values are missing.
@@ -85,6 +87,8 @@ func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
 		return protocol.TreeHead{}, protocol.Errorf(protocol.CodeNotFound, "size %d is beyond the log", size)
 	case size < l.baseSize:
 		return protocol.TreeHead{}, protocol.Errorf(protocol.CodePruned, "size %d is pruned", size)
+	case size < l.archivedSize:
+		return protocol.TreeHead{}, errArchived
 	case size == l.status.Checkpoint.Size:
 		return l.status.Checkpoint.TreeHead, nil
 	}
@@ -93,6 +97,9 @@ func (l *memoryLog) HeadAt(size uint64) (protocol.TreeHead, error) {
 }
 
 func (l *memoryLog) ReadNode(node protocol.NodeID) (protocol.Hash, error) {
+	if (node.Index+1)<<node.Level < l.archivedSize {
+		return protocol.Hash{}, errArchived
+	}
 	return l.entries.ReadNode(node)
 }
 

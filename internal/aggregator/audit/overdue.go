@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -34,7 +36,7 @@ func (c *Core) findOmission() omission {
 		return omission{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
 	case c.followsHandover(epoch) && c.areStoppedHeadsOverdue():
 		return omission{reason: protocol.ReasonViewUnresolved}
-	case len(c.tip.ListUnresolvedViews(epoch)) > 0:
+	case slices.ContainsFunc(c.tip.ListUnresolvedViews(epoch), func(view protocol.Checkpoint) bool { return !c.isViewArchived(view) }):
 		return omission{reason: protocol.ReasonViewUnresolved}
 	case c.isWriteWithheld():
 		return omission{reason: protocol.ReasonWriteWithheld}

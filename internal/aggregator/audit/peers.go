@@ -87,6 +87,9 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 		}
 	}
 	for _, checkpoint := range gossip.Views {
+		if _, err := CompareView(c.config.Log, checkpoint.TreeHead); IsArchived(err) {
+			continue // Its sender withholds ok until it has compared the view.
+		}
 		if !c.adoptView(checkpoint, c.header.epoch) {
 			break
 		}

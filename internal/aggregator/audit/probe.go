@@ -87,7 +87,9 @@ func (c *Core) requestProofsBelowHashes() {
 	request := ProofRequest{Checkpoint: c.log.Checkpoint}
 	for _, held := range due[:min(len(due), c.limits.ProofPositions)] {
 		request.Positions, held.nextProbeMillis = append(request.Positions, held.Size), c.nowMillis+probeIntervalMillis
-		held.proofRequestCount++
+		if !held.isArchived {
+			held.proofRequestCount++
+		}
 	}
 	c.effects.ProofRequests = append(c.effects.ProofRequests, request)
 }

@@ -93,7 +93,7 @@ func (c *Core) findSuspension() Suspension {
 func (c *Core) hasMissingView() bool {
 	return slices.ContainsFunc(c.segments, func(held *segment) bool { return c.nowMillis >= held.suspensionMillis }) ||
 		slices.ContainsFunc(c.views, func(held *view) bool {
-			return c.nowMillis >= held.suspensionMillis && (held.Size > c.getCheckpointedSize() || held.suspensionMillis == 0 || held.proofRequestCount > 1) || held.isConflicting
+			return c.nowMillis >= held.suspensionMillis && !held.isArchived && (held.Size > c.getCheckpointedSize() || held.suspensionMillis == 0 || held.proofRequestCount > 1) || held.isConflicting
 		})
 }
 

@@ -25,7 +25,9 @@ type view struct {
 	// isReported says that the client's receipts have arrived.
 	isReported bool
 	// isCompared says that the log has reached its size.
-	isCompared      bool
+	isCompared bool
+	// isArchived says that the last comparison lacked hashes that are in object storage.
+	isArchived      bool
 	addedMillis     uint64
 	nextProbeMillis uint64
 	// suspensionMillis is when the view suspends cosigning. It is 0 for a stored or recovered one.
@@ -57,7 +59,7 @@ func CompareHead(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	case isAbsent(err):
 		return protocol.ViewUnknown, nil
 	case err != nil:
-		return 0, err
+		return protocol.ViewUnknown, err
 	case head != view:
 		return protocol.ViewConflicting, nil
 	}
@@ -66,10 +68,17 @@ func CompareHead(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 
 // ListUnmatchedViews returns the views that log does not contain, or CodeInvalid if the server did not sign one of
 // them. It is the costly part of handling a peer's views, so the owner of a Core may call it first, on any goroutine.
+// An archived view counts as unmatched. Beyond maxArchivedViews of them, it returns the other views with an error.
 func ListUnmatchedViews(log Log, identity *protocol.Log, views []protocol.Checkpoint) (unmatched []protocol.Checkpoint, err error) {
+	archivedCount := 0
 	for _, checkpoint := range views {
-		if status, err := CompareView(log, checkpoint.TreeHead); err != nil {
-			return nil, err
+		if status, compareErr := CompareView(log, checkpoint.TreeHead); IsArchived(compareErr) {
+			if archivedCount++; archivedCount > maxArchivedViews {
+				err = compareErr
+				continue
+			}
+		} else if compareErr != nil {
+			return nil, compareErr
 		} else if status == protocol.ViewMatched {
 			continue
 		}
@@ -78,7 +87,7 @@ func ListUnmatchedViews(log Log, identity *protocol.Log, views []protocol.Checkp
 		}
 		unmatched = append(unmatched, checkpoint)
 	}
-	return unmatched, nil
+	return unmatched, err
 }
 
 func (c *Core) compareView(head protocol.TreeHead) protocol.ViewStatus {
@@ -254,6 +263,9 @@ func (c *Core) GetConfigurationSequence() uint64 {
 func (c *Core) AcceptViews(views []protocol.Checkpoint) ([]protocol.ViewStatus, error) {
 	statuses := make([]protocol.ViewStatus, len(views))
 	for index, checkpoint := range views {
+		if _, err := CompareView(c.config.Log, checkpoint.TreeHead); IsArchived(err) {
+			return nil, err
+		}
 		opened, err := c.openView(checkpoint, c.header.epoch)
 		if err != nil {
 			return nil, err
@@ -299,9 +311,10 @@ func (c *Core) refreshLog() {
 	}
 	c.removeViews(c.searchViews(c.getCheckpointedSize()+1), func(held *view) bool {
 		isCurrent := !hasNewHashes && (!hasGrown || held.Size < c.log.FirstHashSize)
-		if held.isConflicting || (held.isCompared && isCurrent) {
+		if held.isConflicting || (held.isCompared && isCurrent && !held.isArchived) {
 			return false
 		}
+		held.isArchived = c.isViewArchived(held.Checkpoint)
 		status := c.compareView(held.TreeHead)
 		held.isCompared, held.isConflicting = true, status == protocol.ViewConflicting
 		return status == protocol.ViewMatched

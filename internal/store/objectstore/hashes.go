@@ -35,14 +35,14 @@ func (b *Bucket) NewHashArchive(ctx context.Context) directory.HashArchive {
 // RunHashUploads moves the hashes of pruned entries from store to the bucket, every interval until ctx ends.
 func (b *Bucket) RunHashUploads(ctx context.Context, store *directory.Store, interval time.Duration, logger *slog.Logger) error {
 	return wait.Repeat(ctx, interval, func() error {
-		if err := b.archiveHashes(ctx, store); err != nil && ctx.Err() == nil {
+		if err := b.archiveHashes(ctx, store, logger); err != nil && ctx.Err() == nil {
 			logger.Error("cannot move old log hashes to object storage; they stay on the local disk", "error", err)
 		}
 		return nil
 	})
 }
 
-func (b *Bucket) archiveHashes(ctx context.Context, store *directory.Store) error {
+func (b *Bucket) archiveHashes(ctx context.Context, store *directory.Store, logger *slog.Logger) error {
 	for {
 		groups, err := store.ListExpiredHashGroups(maxConcurrentUploads)
 		if err != nil || len(groups) == 0 {
@@ -65,5 +65,6 @@ func (b *Bucket) archiveHashes(ctx context.Context, store *directory.Store) erro
 		if err := uploads.Wait(); err != nil {
 			return err
 		}
+		logger.Info("moved old log hashes to object storage", "first_index", groups[0]*directory.HashGroupEntries, "object_count", len(groups))
 	}
 }

@@ -1,0 +1,84 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
+	testutil.RequireLongTests(t)
+	storage := s3test.Start(t)
+	c := startOwnerCluster(t, time.Second)
+	aggregators := c.cluster.ListNodes(deployment.RoleAggregator)
+	for _, n := range aggregators {
+		editYAML(c, n.ConfigPath(), n.ConfigPath(), func(config *aggregator.Config) {
+			config.ObjectStorage = new(storage.Config)
+			config.ObjectStorage.Prefix = n.Name
+		})
+	}
+	c.restartServers(func(config *server.Config) { config.ObjectStorage, config.RaftLogBytes = &storage.Config, 64<<10 })
+	stores := []client.Store{client.NewMemoryStore(), client.NewMemoryStore()}
+	var receipt client.WriteReceipt
+	for _, store := range stores {
+		phone := c.openClient("client.yaml", client.Options{Store: store})
+		status, err := phone.Put(t.Context(), "demo/key", []byte("value"))
+		c.expectNoError(err)
+		receipt = status.Receipt
+		c.expectNoError(phone.Close(t.Context()))
+	}
+	values := map[string]string{}
+	for index := range directory.HashGroupEntries + 3*directory.ArchiveEntries {
+		values[fmt.Sprint(index)] = ""
+	}
+	c.writeLines("keys.jsonl", values)
+	c.runCommand("import keys.jsonl --prefix demo/")
+	servers := c.cluster.ListNodes(deployment.RoleServer)
+	for _, n := range slices.Concat(servers, aggregators) {
+		c.waitUntilLogged(n, "moved old log hashes")
+	}
+	reader := c.openClient("client.yaml", client.Options{})
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/later", Value: []byte("later")}) // It makes the deletions durable.
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})                      // It empties the caches.
+
+	// An outage delays only the old view.
+	resume := storage.Pause()
+	c.expectItem(reader, "demo/key", 2, "value")
+	phone := c.openClient("client.yaml", client.Options{Store: stores[0]})
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	if _, err := phone.Get(ctx, "demo/key"); err == nil {
+		t.Error("an old view was proven without the bucket, so its hashes are still on the local disk")
+	}
+	c.waitUntilConsistent(reader, 0)
+	resume()
+	c.expectItem(phone, "demo/key", 2, "value")
+
+	// A wiped server copies the archived hashes from its peers, and a wiped aggregator from its sources.
+	c.wipeNode(servers[0], "copied the history of the log")
+	c.wipeNode(aggregators[0], "listening")
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})
+	c.expectItem(c.openClient("client.yaml", client.Options{Store: stores[1]}), "demo/key", 2, "value")
+	for _, n := range slices.Concat(servers, aggregators) {
+		var response protocol.ProofResponse
+		source := c.newSource(n)
+		testutil.WaitUntil(t, commandTimeout, n.Name+" proves an old receipt", func() bool {
+			return source(protocol.RouteProof, &protocol.ProofRequest{Positions: []uint64{receipt.Index, receipt.Index + 1}}, &response) == nil
+		})
+		c.expectNoError(response.Proof.VerifyInclusion(response.Checkpoint.TreeHead, receipt.Index, receipt.LeafHash))
+	}
+	c.waitUntilConsistent(reader, 0)
+	c.expectNoError(c.cluster.CheckExits())
+}
