@@ -90,6 +90,7 @@ func generateOperationID() protocol.OperationID {
 // submitMutations runs one call of the outbox. cause is the error that ended it, or nil.
 func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
 	submit, valueBytes := outbox.Submit{Mutations: mutations, RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}, 0
+	submit.SkipsConfirmation = c.getPolicy(ctx) == ConfirmationBackground
 	for index := range mutations {
 		valueBytes += len(mutations[index].Value)
 	}

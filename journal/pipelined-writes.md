@@ -22,13 +22,26 @@ The first pending write is always sent with its plain signature, so moving down,
 
 | Rule | Reason |
 | --- | --- |
-| A new write waits while any request of its chain has failed | Behind a request that will be refused it would be refused too, one round trip later, and so would every write after it. The key would stay at two round trips |
-| Each call sends its own write, and the server restores the order | A shared request would have one caller's deadline and confirmation policy. Writes without a caller do share one |
+| A new write is not sent while any request of its chain has failed | Behind a request that will be refused it would be refused too, one round trip later, and so would every write after it. The key would stay at two round trips |
+| A key has up to 6 requests, and the server restores their order | See below. The call with the first write sends the request. It takes only writes with its confirmation policy, and if it ends early the other calls send theirs again |
 | A refused chained signature is neither counted nor inspected | The cause may be its predecessor. It is sent once for each send of that one |
 | A conditional write is not chained | It could not move down. It can be a predecessor |
 | Neither is a value above 32 KiB | A server stages it only once the version before it is taken |
 
 It costs a second signature for each chained write.
+
+## One request for each write
+
+That was the first design, because a shared request has one caller's deadline. It passed every test of the core, and failed against a cluster:
+
+| One key, under `require` | One request for each write | Up to 6 requests |
+| --- | --- | --- |
+| 200 writes a second at 150 ms: median of the first 2 s, and 8 s later | 6,700 ms, 970 ms | 360 ms, 220 ms |
+| 2,000 a second on loopback: median | 42 to 46 ms | 20 to 34 ms |
+
+Each is one run on 8 cores of a busy machine. An HTTP/1.1 call takes a connection, and the pool opens four at a time, so the key got about 100 writes a second at first. The backlog was then spread over the replicas and hedged.
+Writes that a server held for their predecessors kept the connections for which those predecessors waited, until the hold expired after 1 s.
+The TypeScript SDK still sends one request for each write, over HTTP/2. Its rate is not measured.
 
 ## What the model found
 

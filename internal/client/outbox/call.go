@@ -21,9 +21,9 @@ const (
 
 // call is a group of tasks with distinct keys, whose caller waits for their results.
 type call struct {
-	id                   CallID
-	tasks                []*task
-	requiresConfirmation bool
+	id                                      CallID
+	tasks                                   []*task
+	requiresConfirmation, skipsConfirmation bool
 	// cancellation is nil unless Cancel started the call.
 	cancellation *cancellation
 	// request is nil unless one is running.
@@ -64,7 +64,7 @@ func CountSubmittable(mutations []Mutation) int {
 }
 
 func (e Submit) apply(o *Outbox) {
-	c := &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, repeatTimeout: e.RepeatTimeout}
+	c := &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, skipsConfirmation: e.SkipsConfirmation, repeatTimeout: e.RepeatTimeout}
 	o.calls[c.id] = c
 	for _, mutation := range e.Mutations {
 		o.addTask(c, mutation)
@@ -91,7 +91,7 @@ func (c *call) listOpenTasks() []*task {
 	return slices.DeleteFunc(slices.Clone(c.tasks), func(t *task) bool { return t.isDone })
 }
 
-// isNext reports whether t is the next task to be signed for its key. It waits for the end of an earlier call, unless it can be sent at once.
+// isNext reports whether t is the next task to be signed for its key. It waits for the end of an earlier call, unless it can follow a running request.
 func (o *Outbox) isNext(t *task) bool {
 	queue := t.queue
 	if len(queue.waiting) == 0 || queue.waiting[0] != t {
@@ -99,7 +99,7 @@ func (o *Outbox) isNext(t *task) bool {
 	}
 	count := len(queue.pending)
 	return count == 0 || queue.getLastPending().task == nil ||
-		(!t.IsConditional && o.canExtendChain(queue, count, uint64(len(t.Value))) && queue.countInFlight() == count)
+		(!t.IsConditional && o.canExtendChain(queue, count, uint64(len(t.Value))) && queue.pending[0].isInFlight())
 }
 
 // isUnsent reports whether the task's write is the next to be sent, for the first time with its signature.

@@ -32,7 +32,7 @@ func (q *keyQueue) countInFlight() int {
 	return len(q.pending)
 }
 
-// canExtendChain reports whether a write of valueBytes may be sent behind the first count pending writes of queue, which are in flight.
+// canExtendChain reports whether a write of valueBytes may be sent behind the first count pending writes of queue.
 // A server stages a large value only once the version before it is taken.
 func (o *Outbox) canExtendChain(queue *keyQueue, count int, valueBytes uint64) bool {
 	return count > 0 && count < o.config.MaxChainWrites && o.HasFormat2() &&
@@ -52,6 +52,26 @@ func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 		return nil
 	}
 	return next
+}
+
+// findChainStart returns the write with which a further request of queue may start behind the running ones, or nil.
+func (o *Outbox) findChainStart(queue *keyQueue) *write {
+	count, requestCount := queue.countInFlight(), 0
+	for index, sent := range queue.pending[:count] {
+		if index == 0 || sent.sender != queue.pending[index-1].sender {
+			requestCount++
+		}
+	}
+	if requestCount >= o.config.MaxChainRequests {
+		return nil
+	}
+	return o.findChainable(queue, count)
+}
+
+// mayCarry reports whether a request of c that has the predecessor of next may also have next. It gets the confirmation policy of c.
+func (c *call) mayCarry(next *write) bool {
+	return !next.isAwaitedByAnother(c) ||
+		(c.id != Background && c.cancellation == nil && c.requiresConfirmation == next.task.call.requiresConfirmation && c.skipsConfirmation == next.task.call.skipsConfirmation)
 }
 
 // isAwaitedByAnother reports whether a call other than c waits for the write.

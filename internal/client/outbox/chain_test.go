@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -69,11 +70,9 @@ func TestBrokenChainIsSentAgainWithoutARead(t *testing.T) {
 	}
 	sends := h.startSends("a", "b")
 	h.performSends(sends...)
-	for index, send := range sends {
-		sends[index].request = h.poll(send.call).Request
-		h.expectEqual("version of a retry", sends[index].request.Writes[0].Write.Version, 5+index)
-	}
-	h.performSends(sends...)
+	retry := runningSend{sends[0].call, h.poll(sends[0].call).Request}
+	h.expectEqual("writes in the retry", len(retry.request.Writes), 2)
+	h.performSends(retry)
 	h.expectSuccess(sends...)
 	h.replayReceived()
 	h.expectEqual("values", h.listValues("key"), "[first other other other a b]")
@@ -136,6 +135,30 @@ func TestPendingWritesOfOneKeyShareARequest(t *testing.T) {
 	h.resendFor(time.Minute)
 	h.expectEqual("values", h.listValues("key"), "[first a b c]")
 	h.expectEqual("request count", h.requestCount, 1)
+}
+
+func TestWritesBeyondTheRequestLimitShareOne(t *testing.T) {
+	for _, policyErr := range []error{nil, errTimeout} {
+		h := newChainHarness(t)
+		h.config.MaxChainRequests = 2
+		h.restart()
+		h.handle(outbox.VersionRead{Key: "key", Version: 1})
+		sends := h.startSends("a", "b")
+		carrier, rider := h.submit(h.newPut("key", "c")), h.submit(h.newPut("key", "d"))
+		h.expectEqual("both calls wait", h.poll(carrier).Request == nil && h.poll(rider).Request == nil, true)
+		h.performSends(sends[0])
+		shared := runningSend{carrier, h.poll(carrier).Request}
+		h.expectEqual("writes in the shared request", len(shared.request.Writes), 2)
+		h.performSends(sends[1])
+		h.policyErr = policyErr
+		h.performSends(shared)
+		// The end of the call that sent the request does not end the other.
+		h.policyErr = nil
+		h.expectError(h.finishCall(carrier)[0].Err, policyErr)
+		result := h.finishCall(rider)[0]
+		h.expectEqual("result of the other call", fmt.Sprint(result.Err, result.IsConfirmed), "<nil> true")
+		h.expectEqual("values", h.listValues("key"), "[first a b c d]")
+	}
 }
 
 func TestConditionalAndLargeWritesAreNotChained(t *testing.T) {

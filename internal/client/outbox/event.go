@@ -38,9 +38,10 @@ type Mutation struct {
 
 // Submit starts a call that puts each mutation behind the unresolved writes of its key. See CountSubmittable.
 type Submit struct {
-	Call                 CallID
-	Mutations            []Mutation
-	RequiresConfirmation bool
+	Call      CallID
+	Mutations []Mutation
+	// RequiresConfirmation and SkipsConfirmation are both false for a call that waits for a confirmation, but returns without one.
+	RequiresConfirmation, SkipsConfirmation bool
 	// RepeatTimeout, unless it is 0, bounds the time for which the call repeats the send of one write.
 	RepeatTimeout time.Duration
 }

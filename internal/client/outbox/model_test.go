@@ -83,7 +83,7 @@ func TestPipelinedOutboxMatchesItsModel(t *testing.T) {
 // checkPipelinedSeed returns the number of applied writes with a predecessor.
 func checkPipelinedSeed(t *testing.T, seed uint64) int {
 	m := newModel(t, seed)
-	m.hasNonces, m.hasFormat2, m.loss = true, true, m.loss && seed%3 > 0
+	m.hasNonces, m.hasFormat2, m.loss, m.limits.MaxChainRequests = true, true, m.loss && seed%3 > 0, 1+int(seed%7)/2
 	m.restart()
 	m.runAndCheck()
 	return m.chainedCount
@@ -153,6 +153,7 @@ type model struct {
 	testDriver
 	faults
 	modelServer
+	limits                outbox.Limits
 	seed                  uint64
 	random                *rand.Rand
 	trace                 []string
@@ -170,7 +171,7 @@ type model struct {
 }
 
 func newModel(t *testing.T, seed uint64) *model {
-	m := &model{testDriver: newTestDriver(t), seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
+	m := &model{testDriver: newTestDriver(t), limits: outbox.DefaultLimits(), seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
 	m.onEffects = m.recordEffects
 	for _, fault := range []*bool{&m.refusal, &m.forgery, &m.otherWriter, &m.rotation, &m.storeError, &m.pruning, &m.successor, &m.missingKey} {
 		*fault = m.random.IntN(3) == 0
@@ -298,7 +299,7 @@ func (m *model) restart() {
 			restored.lowestRestoredVersion = min(lowestVersion, cmp.Or(record.CopyVersions.First, lowestVersion))
 		}
 	}
-	m.open(outbox.Config{Limits: outbox.DefaultLimits(), Log: m.getLog(), Signer: m.signer, SignerHash: protocol.Hash(m.signer), HasStore: true})
+	m.open(outbox.Config{Limits: m.limits, Log: m.getLog(), Signer: m.signer, SignerHash: protocol.Hash(m.signer), HasStore: true})
 }
 
 // tryCommit fails before or after it has changed the store, or succeeds.

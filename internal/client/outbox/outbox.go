@@ -36,6 +36,8 @@ type Limits struct {
 	// MaxChainWrites bounds the writes of one key that are in flight. A value above MaxChainedValueBytes is in flight alone.
 	MaxChainWrites       int
 	MaxChainedValueBytes uint64
+	// MaxChainRequests bounds the requests that have those writes. Each takes a connection or a slot in its pipeline, so further writes share the next.
+	MaxChainRequests int
 	// MaxSearchedVersions bounds how many of a write's CopyVersions one inspection searches.
 	MaxSearchedVersions uint64
 	// MinSplitBytes is the size below which a request is not split after a timeout or an outage.
@@ -51,7 +53,7 @@ func DefaultLimits() Limits {
 	return Limits{
 		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 1 << 16, VersionLifetime: 10 * time.Minute,
 		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MaxSearchedVersions: 17, MinSplitBytes: 256 << 10,
-		MaxChainWrites: 256, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
+		MaxChainWrites: 256, MaxChainRequests: 6, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 	}
 }
 

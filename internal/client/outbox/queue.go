@@ -153,7 +153,7 @@ func (o *Outbox) settleQueue(queue *keyQueue) {
 	if index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.task != nil }); index >= 0 {
 		o.wakeCall(queue.pending[index].task.call.id)
 	}
-	if next := o.findChainable(queue, queue.countInFlight()); next != nil && next.task != nil {
+	if next := o.findChainStart(queue); next != nil && next.task != nil {
 		o.wakeCall(next.task.call.id)
 	}
 	if len(queue.waiting) > 0 && o.isNext(queue.waiting[0]) {

@@ -160,12 +160,12 @@ func (r *Request) addRegistrationKey(key string) {
 }
 
 // serveQueues starts an inspection or else a send, for those of queues that are due, if any.
-// A write is left to the call that waits for it, so it gets that call's deadline and confirmation policy.
+// A request starts only with a write for which no other call waits, so it gets that call's deadline and confirmation policy.
 func (o *Outbox) serveQueues(c *call, queues []*keyQueue) bool {
 	var inspected, sendable []*keyQueue
 	for _, queue := range queues {
 		first := queue.getFirstPending()
-		if next := o.findChainable(queue, queue.countInFlight()); next != nil && !next.isAwaitedByAnother(c) {
+		if next := o.findChainStart(queue); next != nil && !next.isAwaitedByAnother(c) {
 			sendable = append(sendable, queue)
 		}
 		if first == nil || first.sender != nil || queue.isBusy || queue.retryAt > o.now || first.isAwaitedByAnother(c) {
@@ -228,7 +228,7 @@ func (o *Outbox) startSend(c *call, queues []*keyQueue) {
 	cost, maxCost, valueBytes := int64(0), int64(math.MaxInt64), uint64(0)
 	for _, queue := range queues {
 		start := queue.countInFlight()
-		for index, next := start, queue.pending[start]; next != nil && !next.isAwaitedByAnother(c); index, next = index+1, o.findChainable(queue, index+1) {
+		for index, next := start, queue.pending[start]; next != nil && c.mayCarry(next); index, next = index+1, o.findChainable(queue, index+1) {
 			queueMaxCost := min(maxCost, cmp.Or(queue.maxRequestBytes, maxCost))
 			isFull := len(send.sent) == o.config.MaxRequestWrites || cost+next.getCost() > queueMaxCost || valueBytes+next.ValueBytes > protocol.MaxValueBytes
 			if isFull && len(send.sent) > 0 {

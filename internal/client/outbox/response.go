@@ -17,10 +17,10 @@ func (e SendAnswered) apply(o *Outbox) {
 	if c.request.answer = e; c.request.logID != o.config.Log.ID {
 		return
 	}
-	// An unconfirmed holder must not end another call, which has its own confirmation policy.
+	// An unconfirmed holder must not end another call, which has its own confirmation policy and deadline.
 	o.recordAnswer(slices.DeleteFunc(slices.Clone(e.Holders), func(holder Holder) bool {
 		own := o.writesByID[holder.Write.OperationID]
-		return !e.IsConfirmed && own != nil && own.isAwaitedByAnother(c)
+		return !e.IsConfirmed && own != nil && own.isAwaitedByAnother(c) && (own.sender != c || c.requiresConfirmation)
 	}), e.IsConfirmed)
 }
 

@@ -200,5 +200,6 @@ var tracedTests = []func(*testing.T){
 	TestCanceledChainedWriteIsNotFailedWhileItCanApply,
 	TestNewWriteWaitsUntilAChainIsWholeAgain,
 	TestPendingWritesOfOneKeyShareARequest,
+	TestWritesBeyondTheRequestLimitShareOne,
 	TestConditionalAndLargeWritesAreNotChained,
 }

@@ -213,6 +213,7 @@ class TraceDriver {
       maxSentVersionAgeMs: config.getNumber("maxSentVersionAge"),
       maxRequestWrites: config.getNumber("maxRequestWrites"),
       maxChainWrites: config.getNumber("maxChainWrites"),
+      maxChainRequests: config.getNumber("maxChainRequests"),
       maxChainedValueBytes: config.getNumber("maxChainedValueBytes"),
       maxSearchedVersions: config.getNumber("maxSearchedVersions"),
       minSplitBytes: config.getNumber("minSplitBytes"),

@@ -99,6 +99,7 @@ export class OutboxStore {
       maxSentVersionAgeMs: 5000,
       maxRequestWrites: 1, // Keys are resent concurrently instead, so that a request which hangs delays no other key.
       maxChainWrites: 256,
+      maxChainRequests: 64, // Each has one write, and an HTTP/2 connection has 100 streams.
       maxChainedValueBytes: 32 << 10,
       maxSearchedVersions: 17,
       minSplitBytes: 0,

@@ -97,14 +97,14 @@ export function listOpenTasks(call: OutboxCall): Task[] {
   return call.tasks.filter((task) => !task.result);
 }
 
-/** Reports whether `task` is the next to be signed for its key. It waits for the end of an earlier call, unless it can be sent at once. */
+/** Reports whether `task` is the next to be signed for its key. It waits for the end of an earlier call, unless it can follow a running request. */
 export function isNext(outbox: Outbox, task: Task): boolean {
   const { keyQueue: queue, expectedVersion, value } = task;
   const count = queue.pendingWrites.length;
   return (
     queue.waitingTasks[0] === task &&
     (!queue.pendingWrites.at(-1)?.waitingTask ||
-      (expectedVersion === undefined && canExtendChain(outbox, queue, count, value?.length ?? 0) && countInFlight(queue) === count))
+      (expectedVersion === undefined && canExtendChain(outbox, queue, count, value?.length ?? 0) && countInFlight(queue) > 0))
   );
 }
 

@@ -37,7 +37,7 @@ export function countInFlight({ pendingWrites }: KeyQueue): number {
 }
 
 /**
- * Reports whether a write of `valueByteCount` may be sent behind the first `count` pending writes of `queue`, which are in flight.
+ * Reports whether a write of `valueByteCount` may be sent behind the first `count` pending writes of `queue`.
  * A server stages a large value only once the version before it is taken.
  */
 export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, valueByteCount: number): boolean {
@@ -53,7 +53,7 @@ export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, v
  * Returns the pending write after the first `count`, which are in flight, if it may be sent behind them.
  * It is sent once for each send of its predecessor, so it needs no backoff. A conditional write is not, because it could not move down.
  */
-export function findChainable(outbox: Outbox, queue: KeyQueue, count = countInFlight(queue)): OwnWrite | undefined {
+export function findChainable(outbox: Outbox, queue: KeyQueue, count: number): OwnWrite | undefined {
   const [previous, next] = [queue.pendingWrites[count - 1], queue.pendingWrites[count]];
   if (!previous || !next || !canExtendChain(outbox, queue, count, next.valueByteCount)) return undefined;
   const isDue = !next.runningSend && next.previousSendId !== previous.sendId && next.isQueued && next.isUnconditional;
@@ -62,6 +62,19 @@ export function findChainable(outbox: Outbox, queue: KeyQueue, count = countInFl
     next.knownVersion >= previous.knownVersion &&
     next.write.registrationVersion === previous.write.registrationVersion;
   return isDue && follows && canSign(outbox, next) && !isForEarlierLog(outbox, next) ? next : undefined;
+}
+
+/** Returns the write with which a further request of `queue` may start behind the running ones. */
+export function findChainStart(outbox: Outbox, queue: KeyQueue): OwnWrite | undefined {
+  const inFlight = queue.pendingWrites.slice(0, countInFlight(queue));
+  const requestCount = inFlight.filter((sent, index) => sent.runningSend !== inFlight[index - 1]?.runningSend).length;
+  return requestCount < outbox.maxChainRequests ? findChainable(outbox, queue, inFlight.length) : undefined;
+}
+
+/** Reports whether a request of `call` that has the predecessor of `next` may also have `next`. It gets the confirmation policy of `call`. */
+export function mayCarry(call: OutboxCall, next: OwnWrite): boolean {
+  const other = next.waitingTask?.parentCall ?? call;
+  return other === call || (!call.isBackground && !call.canceledWrite && call.requiresConfirmation === other.requiresConfirmation);
 }
 
 /** Reports whether a call other than `call` waits for the write. */

@@ -25,6 +25,8 @@ export interface Limits {
   /** Bounds the writes of one key that are in flight. A value above `maxChainedValueBytes` is in flight alone. */
   maxChainWrites: number;
   maxChainedValueBytes: number;
+  /** Bounds the requests that have those writes. */
+  maxChainRequests: number;
   /** Bounds how many of a write's `copyVersions` one inspection searches. */
   maxSearchedVersions: number;
   /** The size below which a request is not split after a timeout or an outage. */

@@ -1,6 +1,6 @@
 import { hasCode } from "../../errors.js";
 import { completeWrite, detachWrite, isNext, type OutboxCall, type Task } from "./call.js";
-import { findChainable } from "./chain.js";
+import { findChainStart } from "./chain.js";
 import { createConditionError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { insertBySequence, isSigned, mayApply, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
@@ -135,7 +135,7 @@ export function settleQueues(outbox: Outbox): void {
     assignVersions(outbox, queue);
     for (const stopped of queue.stoppedWrites) settleStopped(outbox, queue, stopped);
     const [nextTask] = queue.waitingTasks;
-    for (const woken of [queue.pendingWrites.find(({ waitingTask }) => waitingTask), findChainable(outbox, queue)])
+    for (const woken of [queue.pendingWrites.find(({ waitingTask }) => waitingTask), findChainStart(outbox, queue)])
       if (woken?.waitingTask) woken.waitingTask.parentCall.isWoken = true;
     if (nextTask && isNext(outbox, nextTask)) nextTask.parentCall.isWoken = true;
     outbox.isBackgroundWoken ||= needsResend(queue) || needsSearch(queue);

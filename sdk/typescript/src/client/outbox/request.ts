@@ -3,7 +3,7 @@ import type { Hex } from "../../protocol/bytes.js";
 import { getRegistrationKey, hasFormat2, MAX_VALUE_BYTES } from "../../protocol/write.js";
 import { advanceTask, detachCall, findUnsent, isNext, listOpenTasks, needsRead, type OutboxCall, type Task } from "./call.js";
 import { findCanceled } from "./cancel.js";
-import { countInFlight, findChainable, isAwaitedByAnother, prepareSend } from "./chain.js";
+import { countInFlight, findChainable, findChainStart, isAwaitedByAnother, mayCarry, prepareSend } from "./chain.js";
 import type { Outbox } from "./outbox.js";
 import {
   type Backoff,
@@ -160,14 +160,14 @@ function startRead(outbox: Outbox, call: OutboxCall, tasks: Task[]): PollResult 
 
 /**
  * Starts an inspection or else a send, for those of `queues` that are due, if any.
- * A write is left to the call that waits for it, so it gets that call's deadline and confirmation policy.
+ * A request starts only with a write for which no other call waits, so it gets that call's deadline and confirmation policy.
  */
 function serveQueues(outbox: Outbox, call: OutboxCall, queues: KeyQueue[]): PollResult | undefined {
   const inspected: KeyQueue[] = [];
   const sendable = [] as KeyQueue[];
   for (const queue of queues) {
     const [first] = queue.pendingWrites;
-    const next = findChainable(outbox, queue);
+    const next = findChainStart(outbox, queue);
     if (next && !isAwaitedByAnother(next, call)) sendable.push(queue);
     if (!first || first.runningSend || queue.isBusy || queue.retryAt > outbox.now || isAwaitedByAnother(first, call)) continue;
     signIfPossible(outbox, first);
@@ -207,11 +207,7 @@ function startSend(outbox: Outbox, call: OutboxCall, queues: KeyQueue[]): PollRe
   let [cost, maxCost, valueByteCount] = [0, Infinity, 0];
   for (const queue of queues) {
     const start = countInFlight(queue);
-    for (
-      let index = start, next = queue.pendingWrites[start];
-      next && !isAwaitedByAnother(next, call);
-      next = findChainable(outbox, queue, ++index)
-    ) {
+    for (let index = start, next = queue.pendingWrites[start]; next && mayCarry(call, next); next = findChainable(outbox, queue, ++index)) {
       const queueMaxCost = Math.min(maxCost, queue.maxRequestBytes);
       const isFull =
         sentWrites.length === outbox.maxRequestWrites ||

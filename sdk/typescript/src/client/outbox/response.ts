@@ -65,10 +65,10 @@ export function finishRequest(outbox: Outbox, call: OutboxCall): OutboxRequest {
 export function recordSendAnswer(outbox: Outbox, call: OutboxCall, answer: SendAnswer): void {
   const send = getRequest(call);
   send.sendAnswer = answer;
-  // An unconfirmed holder must not end another call, which has its own confirmation policy.
+  // An unconfirmed holder must not end another call, which has its own confirmation policy and deadline.
   const holders = answer.holders.filter(({ write }) => {
     const own = outbox.writesById.get(write.operationId);
-    return answer.isConfirmed || !own || !isAwaitedByAnother(own, call);
+    return answer.isConfirmed || !own || !isAwaitedByAnother(own, call) || (own.runningSend === send && !call.requiresConfirmation);
   });
   if (send.logId === outbox.logId) recordAnswer(outbox, holders, answer.isConfirmed);
 }
