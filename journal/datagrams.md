@@ -1,6 +1,8 @@
 # Every client at the aggregators
 
-**Decision.** The Go SDK reaches aggregators and validators by [sealed UDP datagrams](../docs/protocol.md#datagrams), with HTTPS as the hedge. It needs one aggregator, which answers for its peers, and usually no validator.
+**Reversed:** the transport is [deleted](retry-budget.md#datagrams). What follows describes the third release.
+
+**Decision.** The Go SDK reaches aggregators and validators by sealed UDP datagrams, with HTTPS as the hedge. It needs one aggregator, which answers for its peers, and usually no validator.
 A provider that withholds every confirmation from 108,000 independent clients then costs them about 50 ms a call and no throughput. Over HTTPS alone, nine tenths of the throughput is lost.
 A population without datagrams still collapses. While two aggregators are down, a client keeps one validator for an epoch, and its schedule posts no attestation that f + 1 members have matched.
 

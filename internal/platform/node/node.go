@@ -22,7 +22,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tallyrod/tallyrod/internal/net/datagram"
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
@@ -127,7 +126,6 @@ func (n *Node) loadIdentity() error {
 func (n *Node) bindServers(role string) (err error) {
 	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections), RepeatsMLKEM: n.Config.RepeatMLKEM, Logger: n.Logger}
 	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true, Logger: n.Logger}
-	publicOptions.DatagramRoutes = map[string][]string{"aggregator": datagram.AggregatorRoutes, "validator": datagram.ValidatorRoutes}[role]
 	if n.Config.Plaintext {
 		publicOptions.Key = nil
 	}
