@@ -53,9 +53,14 @@ func (a peerAnswer) hasReached(configuration *protocol.LogConfiguration) bool {
 
 // hasHandover reports whether a quorum of each group before the configuration of epoch has stopped, and has then sent its views through epoch.
 func (c *Core) hasHandover(configurations []protocol.LogConfiguration, epoch uint64) bool {
+	return c.hasStoppedQuorums(configurations, epoch, func(answer peerAnswer) bool { return answer.covers(epoch) })
+}
+
+// hasStoppedQuorums reports whether a quorum of each group before the configuration of epoch has stopped, with answers that satisfy isSufficient.
+func (c *Core) hasStoppedQuorums(configurations []protocol.LogConfiguration, epoch uint64, isSufficient func(peerAnswer) bool) bool {
 	for index := 1; index < len(configurations) && configurations[index].FirstEpoch <= epoch; index++ {
 		for _, group := range configurations[index-1].AggregatorGroups {
-			if !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.hasReached(&configurations[index]) && answer.covers(epoch) }) {
+			if !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.hasReached(&configurations[index]) && isSufficient(answer) }) {
 				return false
 			}
 		}
@@ -69,8 +74,9 @@ func (c *Core) isHandoverComplete() bool {
 }
 
 // mayReportOverdue is false while this node may lack only what the replaced members have yet to hand over.
+// It does not wait for their overflowed views, which stay on their disks for as long as the server withholds its log.
 func (c *Core) mayReportOverdue() bool {
-	return c.hasHandover(c.tip.ListConfigurations(), c.tip.NextEpoch) && !c.isReplayingStoppedHeads()
+	return c.hasStoppedQuorums(c.tip.ListConfigurations(), c.tip.NextEpoch, func(peerAnswer) bool { return true }) && !c.isReplayingStoppedHeads()
 }
 
 // isReplayingStoppedHeads reports whether the first undecided epoch waits for a stopped head that is less than half an epoch old.

@@ -319,3 +319,15 @@ func TestListThatLosesItsQuorumBeforeTheLastStartStaysAProposal(t *testing.T) {
 		})
 	}
 }
+
+func TestOverflowedViewsOfReplacedMembersDelayNoVerdict(t *testing.T) {
+	c := newCluster(t, 2)
+	c.replaceAllMembers()
+	c.addMembers(4)
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(0) - protocol.MaxForkDepth)
+	c.fillViewTables(10)
+	c.finishEpoch(3)
+	if verdicts, _ := c.listFinalRecords(); len(verdicts) < 2 || verdicts[1].Outcome != protocol.Unverified {
+		t.Errorf("the verdicts are %v; expected the new members to decide epoch 1 as unverified", verdicts)
+	}
+}
