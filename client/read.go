@@ -16,7 +16,7 @@ func (c *Client) Get(ctx context.Context, key string) (Item, error) {
 }
 
 // GetIfChanged is Get, but if knownVersion is current the value is not transferred and Item.Unchanged is set.
-// A successor log may have given knownVersion to another value, so it always transfers the value, except for [protocol.AnyVersion].
+// A successor log may have given knownVersion to another value, so it always transfers the value, except for [protocol.AnyVersion]. See GetIfValueChanged.
 func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint64) (Item, error) {
 	var items [1]Item
 	queries := []protocol.KeyQuery{{Key: key, KnownVersion: knownVersion}}
@@ -27,6 +27,19 @@ func (c *Client) GetIfChanged(ctx context.Context, key string, knownVersion uint
 		return Item{}, err
 	}
 	return items[0], nil
+}
+
+// GetIfValueChanged is Get, but if the current value has knownValueHash it is not transferred and Item.Unchanged is set.
+// Unlike a version, a hash identifies a value in every log. A changed value takes a second read.
+func (c *Client) GetIfValueChanged(ctx context.Context, key string, knownValueHash protocol.Hash) (Item, error) {
+	item, err := c.GetIfChanged(ctx, key, protocol.AnyVersion)
+	if err != nil || !item.Found {
+		return item, err
+	}
+	if item.Unchanged = item.ValueHash == knownValueHash; item.Unchanged {
+		return item, nil
+	}
+	return c.Get(ctx, key)
 }
 
 func checkQueries(queries []protocol.KeyQuery) error {

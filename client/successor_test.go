@@ -185,6 +185,10 @@ func TestKnownVersionOfAReplacedLogIsNotCalledUnchanged(t *testing.T) {
 	expectEqual(t, "value", string(must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Value), "replacement")
 	f.restartProcess()
 	expectEqual(t, "unchanged", must(f.newClient(options).GetIfChanged(f.ctx, "alice/key", 1)).Unchanged, false)
+	for cached, expected := range map[string]string{"stolen": "false replacement", "replacement": "true "} {
+		item := must(f.newClient(client.Options{}).GetIfValueChanged(f.ctx, "alice/key", protocol.HashBytes([]byte(cached))))
+		expectEqual(t, "answer for the cached value "+cached, fmt.Sprintf("%t %s", item.Unchanged, item.Value), expected)
+	}
 }
 
 func TestCallLeavesReplicasThatAnswerWithAMaintenancePage(t *testing.T) {

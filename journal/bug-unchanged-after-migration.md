@@ -13,6 +13,8 @@ The caller that holds the lost value and the one that holds its replacement pass
 **Fix.** Both SDKs ignore a known version on every successor log, and the marks are gone. The gateway reads the record alone and compares its value hash with the cached one.
 An application can do the same; the TypeScript SDK now returns no `value` for such a read, where it returned an empty one.
 
+**Rejected later.** Trusting a version if every successor keeps the confirmed writes. The caller's version may be from an unconfirmed read, which the SDK cannot know. The Go SDK has `GetIfValueChanged` instead.
+
 **Cost.** After a migration or key rotation, every read with a known version transfers the value. Package `mobile` exposes no value hash, so it has no conditional read there.
 The gateway makes a second read when a cached value has changed, on any log.
 
