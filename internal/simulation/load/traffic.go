@@ -44,7 +44,8 @@ type traffic struct {
 	*Generator
 	schedule schedule
 	// Each kind of call has its own pool, so that a stall of one does not delay the others.
-	reads, writes, sessionEnds *workerPool
+	reads, sessionEnds *workerPool
+	writes             *writePool
 	// callCtx is not derived from a cancellable context, whose lock all calls would share.
 	callCtx context.Context
 	start   history.Time
@@ -62,7 +63,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	t := &traffic{
 		Generator: g, schedule: s,
-		reads: g.newPoolForRate(peak.readsPerSecond, readSpan, minReadsInFlight), writes: g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight),
+		reads: g.newPoolForRate(peak.readsPerSecond, readSpan, minReadsInFlight), writes: newWritePool(g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight)),
 		sessionEnds: newWorkerPool(attestationWorkers, len(g.readers)+1), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, t.start, nil)
@@ -82,7 +83,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	cpuSeconds, ledgerWrites = getCPUSeconds()-cpuSeconds, max(ledgerWrites, g.monitor.getState().tip.TotalWrites)-ledgerWrites
 	stopBoundaries()
 	senders.Wait()
-	for _, pool := range []*workerPool{t.reads, t.writes, t.sessionEnds} {
+	for _, pool := range []*workerPool{t.reads, t.writes.workerPool, t.sessionEnds} {
 		pool.close(ctx)
 	}
 	stopProgress()
@@ -145,10 +146,9 @@ func (t *traffic) runOperation(operation func(context.Context) error) error {
 	return operation(client.WithConfirmation(t.callCtx, t.getPolicyAfterCheat()))
 }
 
-// offer submits operation, or counts it as shed.
-func (t *traffic) offer(pool *workerPool, operation func()) bool {
+// countOffer counts an operation, and returns isAccepted. One that its pool has not accepted is shed.
+func (t *traffic) countOffer(isAccepted bool) bool {
 	t.counters.offered.Add(1)
-	isAccepted := pool.trySubmit(operation)
 	if !isAccepted {
 		t.counters.shed.Add(1)
 	}
@@ -164,13 +164,13 @@ func (c *counters) countResult(err error) {
 	c.firstError.CompareAndSwap(nil, new(err))
 }
 
-// sendWrites leaves concurrent writes of one key to the SDK, which sends one per round trip.
+// sendWrites leaves concurrent writes of one key to the SDK, which orders them.
 func (t *traffic) sendWrites(ctx context.Context) {
 	for write := range t.schedule.generateWrites() {
 		if !t.sleepUntil(ctx, t.start+write.at, nil) {
 			return
 		}
-		t.offer(t.writes, func() {
+		t.countOffer(t.writes.trySubmitWrite(t.getPublisher(write.keyIndex), write.keyIndex, func() {
 			mutation := client.Mutation{Key: t.keys.formatKey(write.keyIndex), Delete: write.isDelete}
 			if !write.isDelete {
 				mutation.Value = generateBytes(write.valueSeed, write.valueSize)
@@ -179,7 +179,7 @@ func (t *traffic) sendWrites(ctx context.Context) {
 				_, err := t.getPublisher(write.keyIndex).write(ctx, mutation, t.start+write.at)
 				return err
 			}))
-		})
+		}))
 	}
 }
 
@@ -200,7 +200,7 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 			reader.sessionReferences.Add(1)
 			reader.abandonsSession.Store(sessions.random.Float64() < t.scenario.Readers.AbandonFraction)
 		}
-		if !t.offer(t.reads, func() { t.performRead(reader, read) }) {
+		if !t.countOffer(t.reads.trySubmit(func() { t.performRead(reader, read) })) {
 			t.releaseSession(reader)
 		}
 	}
