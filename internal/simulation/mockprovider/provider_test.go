@@ -121,6 +121,7 @@ func (p *provider) registerRoutes(listener *inbound.Server) {
 	})
 	handleRoute(listener, protocol.RouteRelayAttest, p.forgeAcknowledgments)
 	handleRoute(listener, protocol.RouteRelayBoundary, p.relayBoundary)
+	handleRoute(listener, protocol.RouteRelayStatus, p.forgeStatus)
 	handleRoute(listener, protocol.RouteCommitment, func(context.Context, *protocol.CommitmentRequest) (wire.Message, error) {
 		p.Lock()
 		defer p.Unlock()
@@ -220,6 +221,14 @@ func (p *provider) relayBoundary(ctx context.Context, nonce *protocol.Hash) (wir
 		return nil, errUnavailable
 	}
 	return relayed, wait.Sleep(ctx, delay)
+}
+
+// forgeStatus has one faulty validator sign the status of the genesis file.
+func (p *provider) forgeStatus(_ context.Context, request *protocol.StatusRequest) (wire.Message, error) {
+	genesis := p.cluster.genesis
+	response := protocoltest.SignFreshStatus(genesis, protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}, *request)
+	response.Fresh.Signatures = response.Fresh.Signatures[:1]
+	return response, nil
 }
 
 // buildStreamPage returns nil for a withheld page.

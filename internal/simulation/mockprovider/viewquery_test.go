@@ -97,8 +97,8 @@ func TestWithheldConfirmationArrivesFromTheAggregators(t *testing.T) {
 	})
 }
 
-// The honest members hold the retirement, and the faulty one calls the status normal. One validator could hide the retirement.
-func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
+// The honest members hold the retirement, and the faulty one calls the status normal. The provider and one validator hide the retirement.
+func TestFirstCallOnARetiredLogSeesTheRetirement(t *testing.T) {
 	t.Parallel()
 	for name, filterWrite := range map[string]func(byteCount int) bool{
 		"prompt answers": func(int) bool { return true },
@@ -131,17 +131,29 @@ func TestFirstCallOnARetiredLogAsksAnHonestValidator(t *testing.T) {
 			c.startFaultyAggregator(func(listener *inbound.Server) {
 				c.answerReports(listener, protocol.ViewMatched, func(protocol.Checkpoint, *protocol.ReportAnswer) {})
 			})
+			retirement := c.sealTransaction(protocol.Transaction{Retire: &protocol.Retirement{}}, ownerKey)
 			for _, member := range honestMembers {
-				_, err := c.anonymousConnections[member].Call(c.Context(), protocol.RouteRetire, c.sealTransaction(protocol.Transaction{Retire: &protocol.Retirement{}}, ownerKey))
+				_, err := c.anonymousConnections[member].Call(c.Context(), protocol.RouteRetire, retirement)
 				testutil.RequireNoError(t, err)
+			}
+			testutil.RequireNoError(t, c.ledger.Submit(c.Context(), retirement))
+			for _, endpoint := range c.genesis.Validators {
+				validator := c.connectTo(endpoint, nil)
+				c.waitUntil("the final retirement", func() bool {
+					var proof protocol.LogStatusProof
+					return transport.CallWire(c.Context(), validator, protocol.RouteLogStatus, new(wire.Empty), &proof) == nil && proof.Status.Retired
+				})
 			}
 			c.waitForHeight(c.tipHeight.Load() + c.genesis.Ledger.EpochBlocks/4) // The reader's status expires.
 			var private *branch
 			c.provider.runLocked(func() { private = c.provider.public.clone() })
 			private.appendTicks(paddingCount - 1000)
 			isRetired.Store(true)
-			c.readStale(reader, private, 1)
-			if count, expected := int(statusQueryCount.Load()), c.genesis.GetValidatorWitnessCount(); count < expected {
+			c.provider.serveOnce(victimKey, private)
+			if item, err := reader.Get(c.Context(), victimKey); !errors.Is(err, client.ErrRetired) {
+				t.Errorf("the read returned %+v with error %v; expected the retirement", item, err)
+			}
+			if count, expected := int(statusQueryCount.Load()), c.genesis.GetValidatorWitnessCount(); name == "no answer" && count < expected {
 				t.Errorf("the reader asked %d validators; expected at least %d", count, expected)
 			}
 		})
