@@ -84,6 +84,12 @@ func (s *Server) hasExpiredInBacklog(socket *polledConn) bool {
 		getTCPInfo(s.listener.(*polledListener).socket.Control).Unacked > longAcceptQueue
 }
 
+// isHungUp reports whether the client of a public port has closed socket. The poller may not have seen that yet.
+func isHungUp(socket net.Conn) bool {
+	polled, isPolled := socket.(*polledConn)
+	return isPolled && getTCPInfo(polled.Control).State != unix.BPF_TCP_ESTABLISHED
+}
+
 // getTCPInfo returns the zero value for a closed socket.
 func getTCPInfo(controlSocket func(func(descriptor uintptr)) error) (info unix.TCPInfo) {
 	_ = controlSocket(func(descriptor uintptr) {

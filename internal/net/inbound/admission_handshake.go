@@ -76,6 +76,12 @@ func (q *handshakeQueue) addNodeSource(prefix netip.Prefix) {
 	q.nodeSources.Add(prefix, struct{}{})
 }
 
+func (q *handshakeQueue) isNodeSource(prefix netip.Prefix) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.nodeSources.Contains(prefix)
+}
+
 // admitsSource reports whether a new connection is worth reading. While one rotation takes
 // over half of the timeout, closing it at once costs less and lets its client fail over sooner.
 func (q *handshakeQueue) admitsSource(prefix netip.Prefix) bool {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -32,6 +33,7 @@ type serverConn struct {
 	isEdge       atomic.Bool
 	callCount    atomic.Int64
 	lastActive   atomic.Int64 // in nanoseconds since clockOrigin
+	usage        admission.Usage
 
 	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests.
 	unsentBytes atomic.Int64

@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 )
 
 const (
@@ -24,8 +26,10 @@ var firstRecordPool = sync.Pool{New: func() any { return new([maxFirstRecordByte
 // ClientHello until the next I/O, so that a slow or silent client holds none.
 type handshakeConn struct {
 	net.Conn
-	ctx     context.Context
-	queue   *handshakeQueue
+	ctx   context.Context
+	queue *handshakeQueue
+	// wait precedes the queue, unless a registered node has connected from this address.
+	wait    time.Duration
 	hasSlot bool // false after the handshake, so that concurrent I/O only reads it
 	// firstRecord starts with the client's first record, and unread is the part that Read has not returned.
 	firstRecord, unread []byte
@@ -42,9 +46,15 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.readFirstRecord(buffer[:]); err != nil {
 		return err
 	}
+	if c.wait > 0 && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
+		_ = wait.Sleep(c.ctx, c.wait) // The end of c.ctx closes the socket.
+	}
 	// A refusal before this point costs no parsing, no stack and no alert.
 	if err := c.acquireSlot(c.ctx); err != nil {
 		return err
+	}
+	if isHungUp(c.Conn) {
+		return io.EOF
 	}
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of c.ctx closes the socket.
 		return err

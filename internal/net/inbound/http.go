@@ -23,6 +23,7 @@ import (
 const (
 	httpIdleTimeout    = 2 * time.Minute
 	maxHTTPHeaderBytes = 8 << 10
+	contentTypeText    = "text/plain; charset=utf-8"
 )
 
 type mount struct {
@@ -103,7 +104,7 @@ func setContentType(setHeader func(name, value string), status uint16) {
 		setHeader("Content-Type", framing.ContentTypeBinary)
 		return
 	}
-	setHeader("Content-Type", "text/plain; charset=utf-8")
+	setHeader("Content-Type", contentTypeText)
 	setHeader("X-Content-Type-Options", "nosniff")
 	setHeader(framing.RefusalHeader, "1")
 }

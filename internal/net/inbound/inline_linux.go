@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -21,9 +22,13 @@ import (
 // The inline path serves the common HTTP request, a small POST that arrives
 // whole on a persistent connection, on the poller's goroutine with shared
 // buffers. The connection's own goroutine takes over for any other request, and to
-// send an error or a large response. Until that first happens, it has none.
+// send a large response or an error other than an overload. Until that first happens, it has none.
 
-const inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + framing.AllowOriginHeader + ": *\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: "
+const (
+	inlineResponsePrefix = "HTTP/1.1 200 OK\r\n" + framing.AllowOriginHeader + ": *\r\nContent-Type: " + framing.ContentTypeBinary + "\r\nContent-Length: "
+	inlineOverloadPrefix = "HTTP/1.1 429 Too Many Requests\r\n" + framing.AllowOriginHeader + ": *\r\nContent-Type: " + contentTypeText +
+		"\r\nX-Content-Type-Options: nosniff\r\n" + framing.RefusalHeader + ": 1\r\nContent-Length: "
+)
 
 // inlineState belongs to the poller from enqueue until it sends on released or starts a call.
 type inlineState struct {
@@ -67,10 +72,10 @@ type inlineScratch struct {
 var scratchPool = sync.Pool{New: func() any { return new(inlineScratch) }}
 
 // enqueueResponse hands conn to the poller, which sends body and then awaits the next request.
-func (p *poller) enqueueResponse(conn *serverConn, body []byte) {
+func (p *poller) enqueueResponse(conn *serverConn, prefix string, body []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.outbox.data = p.appendResponse(p.outbox.data, body)
+	p.outbox.data = p.appendResponse(p.outbox.data, prefix, body)
 	p.enqueueLocked(conn, true)
 }
 
@@ -89,8 +94,8 @@ func (p *poller) enqueueLocked(conn *serverConn, isUrgent bool) {
 	}
 }
 
-func (p *poller) appendResponse(data, body []byte) []byte {
-	data = strconv.AppendInt(append(data, inlineResponsePrefix...), int64(len(body)), 10)
+func (p *poller) appendResponse(data []byte, prefix string, body []byte) []byte {
+	data = strconv.AppendInt(append(data, prefix...), int64(len(body)), 10)
 	return append(append(data, *p.headerSuffix.Load()...), body...)
 }
 
@@ -99,22 +104,34 @@ func (p *poller) setDate(now time.Time) {
 	p.headerSuffix.Store(new("\r\nDate: " + string(fasthttp.AppendHTTPDate(nil, now)) + "\r\n\r\n"))
 }
 
+// getInlinePrefix returns "" for a response that the connection's goroutine must send.
+func getInlinePrefix(status uint16, body []byte) string {
+	switch {
+	case status == uint16(protocol.CodeOverloaded):
+		return inlineOverloadPrefix
+	case status == framing.StatusOK && len(body) <= framing.SmallMessageBytes:
+		return inlineResponsePrefix
+	}
+	return ""
+}
+
 // respondInline ends the head of the pipeline, and reports whether it has taken the response.
 func (c *serverConn) respondInline(status uint16, body []byte) bool {
 	if c.inline == nil || !c.inline.active {
 		return false
 	}
 	hasBacklog, socket := c.inline.pipeline.setHeadRunning(false), c.inline.socket
-	if status != framing.StatusOK || len(body) > framing.SmallMessageBytes {
+	prefix := getInlinePrefix(status, body)
+	if prefix == "" {
 		return false
 	}
 	if !c.server.writesDirectly {
-		socket.poller.enqueueResponse(c, body)
+		socket.poller.enqueueResponse(c, prefix, body)
 		return true
 	}
 	scratch := scratchPool.Get().(*inlineScratch)
 	defer scratchPool.Put(scratch)
-	if c.writeInline(socket.poller.appendResponse(scratch.buffer[:0], body), time.Now()) {
+	if c.writeInline(socket.poller.appendResponse(scratch.buffer[:0], prefix, body), time.Now()) {
 		socket.poller.enqueue(c, hasBacklog)
 	}
 	return true
@@ -122,7 +139,7 @@ func (c *serverConn) respondInline(status uint16, body []byte) bool {
 
 // writeInline sends response, or else returns false and the connection to its goroutine.
 func (c *serverConn) writeInline(response []byte, now time.Time) bool {
-	_, err := c.Write(response)
+	_, err := c.Write(c.appendStoredResponses(slices.Clip(response)))
 	if _ = c.inline.socket.SetReadDeadline(now.Add(httpIdleTimeout)); err != nil || len(c.inline.socket.unsent) > 0 {
 		c.transferToGoroutine(err)
 		return false

@@ -85,6 +85,23 @@ func (c *serverConn) answerPipelinedCall(answered *pipelinedCall, status uint16,
 	answered.status, answered.body, answered.releaseBody = status, bytes.Clone(body), releaseBody
 }
 
+// appendStoredResponses removes the answered calls that follow the head, whose response is in data. A write for each would cost more, and take a round of the poller.
+func (c *serverConn) appendStoredResponses(data []byte) []byte {
+	p := &c.inline.pipeline
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.pipelinedCalls) > 0 && p.pipelinedCalls[0].releaseBody != nil && len(data) < framing.SmallMessageBytes {
+		next := p.pipelinedCalls[0]
+		prefix := getInlinePrefix(next.status, next.body)
+		if prefix == "" {
+			break
+		}
+		data, p.pipelinedCalls = c.inline.socket.poller.appendResponse(data, prefix, next.body), slices.Delete(p.pipelinedCalls, 0, 1)
+		next.releaseBody()
+	}
+	return data
+}
+
 // advancePipeline follows a response. It reports whether readAhead had read the next request.
 func (c *serverConn) advancePipeline(scratch *inlineScratch) bool {
 	p := &c.inline.pipeline

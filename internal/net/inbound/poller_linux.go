@@ -261,6 +261,7 @@ func (p *poller) runRound(mayWait bool) (isDrained bool) {
 	}
 	p.mutex.Unlock()
 	p.serveInline(p.ready, p.sending, now)
+	p.server.limiter.RecordDelay(time.Since(now)) // A request that has just missed this round waits that long.
 	return eventCount < len(p.events)
 }
 

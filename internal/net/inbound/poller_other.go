@@ -30,6 +30,8 @@ func newPublicListener(listener *net.TCPListener, _ bool) (deadlineListener, err
 	return listener, nil
 }
 
+func isHungUp(net.Conn) bool { return false }
+
 func (*serverConn) markStarted() {}
 
 func (*serverConn) markStream() {}

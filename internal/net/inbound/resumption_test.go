@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -29,7 +30,7 @@ func (s testSocket) Read(buffer []byte) (int, error) { return s.reader.Read(buff
 func (testSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv6loopback} }
 
 func newTLSServer(t testing.TB) (server *Server) {
-	server = &Server{options: ServerOptions{Key: protocol.GenerateKey(), IOTimeout: time.Minute}, handshakes: newHandshakeQueue(1)}
+	server = &Server{options: ServerOptions{Key: protocol.GenerateKey(), IOTimeout: time.Minute}, handshakes: newHandshakeQueue(1), limiter: admission.NewLimiter(1, 1)}
 	var err error
 	server.tlsConfig, err = server.newTLSConfig()
 	testutil.RequireNoError(t, err)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/time/rate"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -72,12 +74,14 @@ type Stats struct {
 	Resumptions   int64 // among Handshakes
 	// DatagramCalls and DatagramKeyExchanges count since the start.
 	DatagramCalls, DatagramKeyExchanges int64
+	QueueDelay                          time.Duration
 }
 
 type route struct {
 	name            string
 	maxRequestBytes int
 	handler         Handler
+	priority        admission.Priority
 }
 
 // Server serves routes over HTTP and streams on one port. Register all routes
@@ -103,6 +107,7 @@ type Server struct {
 	uploads                                    uploadSet
 	http2Requests                              *HTTP2Limiter
 	overloadCount                              atomic.Int64
+	limiter                                    *admission.Limiter
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
@@ -134,6 +139,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	s := &Server{
 		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
+		limiter: admission.NewLimiter(runtime.GOMAXPROCS(0), rand.Uint64()),
 	}
 	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
 	s.httpServer = s.newHTTPServer()
@@ -190,7 +196,7 @@ func (s *Server) Handle(name string, maxRequestBytes int, handler Handler) {
 	if framing.CheckRequest(name, maxRequestBytes) != nil || s.routes[name] != nil {
 		panic(fmt.Sprintf("transport: route %q with maxRequestBytes %d is invalid or already registered", name, maxRequestBytes))
 	}
-	s.routes[name] = &route{name: name, maxRequestBytes: maxRequestBytes, handler: handler}
+	s.routes[name] = &route{name: name, maxRequestBytes: maxRequestBytes, handler: handler, priority: getPriority(name)}
 }
 
 // SetAllowedPeers replaces the allow-list of a PeersOnly server and closes the
@@ -220,6 +226,7 @@ func (s *Server) Stats() Stats {
 		Resumptions:   s.resumptionCount.Load(),
 
 		DatagramCalls: s.datagramCallCount.Load(), DatagramKeyExchanges: s.keyExchangeCount.Load(),
+		QueueDelay: s.limiter.GetQueueDelay(time.Since(clockOrigin)),
 	}
 }
 
@@ -265,6 +272,9 @@ func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Ca
 		return nil, err
 	}
 	if err := route.checkRequestSize(requestBytes); err != nil {
+		return nil, err
+	}
+	if err := conn.checkQueueDelay(route); err != nil {
 		return nil, err
 	}
 	if err := conn.admitCall(); err != nil {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 )
@@ -56,7 +57,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 		return "", nil
 	}
 	socket := c.Conn
-	admitted := &handshakeConn{Conn: socket, ctx: c.ctx, queue: server.handshakes}
+	admitted := &handshakeConn{Conn: socket, ctx: c.ctx, queue: server.handshakes, wait: server.limiter.GetHandshakeWait(time.Since(clockOrigin))}
 	gathering := &framing.GatheringConn{Conn: admitted}
 	secured := tls.Server(gathering, server.tlsConfig)
 	if err := admitted.runHandshake(secured, server.options.IOTimeout); errors.Is(err, errHandshakeBacklog) {

@@ -127,6 +127,8 @@ func registerTransportMetrics(registry *prometheus.Registry, port string, server
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(get()) })
 	}
 	addCounter("tallyrod_transport_overloads_total", "Calls and connections refused or evicted by a limit.", func() int64 { return server.Stats().Overloads })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tallyrod_transport_queue_delay_seconds", Help: "Time for which calls wait for the node's processors."},
+		func() float64 { return server.Stats().QueueDelay.Seconds() })
 	addCounter("tallyrod_transport_handshakes_total", "Completed TLS handshakes.", func() int64 { return server.Stats().Handshakes })
 	addCounter("tallyrod_transport_resumptions_total", "TLS handshakes that resumed a session.", func() int64 { return server.Stats().Resumptions })
 	addCounter("tallyrod_transport_datagram_calls_total", "Requests that arrived over UDP.", func() int64 { return server.Stats().DatagramCalls })
