@@ -69,7 +69,9 @@ func (c *Client) findMemberRecord(ctx context.Context, log *auditedLog, quorum [
 	}) {
 		return agreed, err
 	}
-	if err := learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) { return c.readMemberRecords(ctx, log, queries) }); err != nil {
+	if err := learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) {
+		return c.readMemberRecords(ctx, log, queries)
+	}); err != nil {
 		return agreed, err
 	}
 	return log.FindAgreedRecord(quorum, index, key)
@@ -120,7 +122,9 @@ func (c *Client) checkOwnershipAtMembers(ctx context.Context) bool {
 		return c.isOwner()
 	}
 	log := c.network.current.Load()
-	_ = learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) { return c.readMemberRecords(ctx, log, queries) })
+	_ = learnPolicies(log.Log, func(queries []protocol.KeyQuery) ([]*protocol.Write, error) {
+		return c.readMemberRecords(ctx, log, queries)
+	})
 	if log.WasOwnerKey(c.options.SigningKey.Public()) {
 		c.changeOutbox(func(*outboxDriver) { c.markOnlineKey() })
 	}

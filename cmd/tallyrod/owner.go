@@ -184,11 +184,12 @@ func readSignedPolicy(paths []string) (*protocol.SignedPolicy, error) {
 	var merged *owner.Request
 	for _, path := range paths {
 		request, err := owner.ReadRequest(path)
-		if err != nil {
+		switch {
+		case err != nil:
 			return nil, markUsageError(err)
-		} else if request.Policy == nil {
+		case request.Policy == nil:
 			return nil, newUsageError("%s has no policy; run the command that wrote it again", path)
-		} else if merged == nil {
+		case merged == nil:
 			merged = &owner.Request{CurrentPolicy: request.CurrentPolicy, Policy: request.Policy}
 		}
 		if !merged.Merge(request) {
@@ -213,7 +214,9 @@ func applyPolicy(ctx context.Context, remote *mirror.Remote, c *client.Client, p
 	postCtx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("the policy was not final within %s, but may still become so; run the command again", timeout))
 	defer cancel()
 	final, err := remote.Post(postCtx, protocol.GenerateKey(), remote.GetFinalState().LatestLog().ID,
-		func(state *contract.State) bool { return state.LatestLog().GetOwnerPolicy().Sequence >= policy.Sequence },
+		func(state *contract.State) bool {
+			return state.LatestLog().GetOwnerPolicy().Sequence >= policy.Sequence
+		},
 		func(*mirror.LedgerView) protocol.Transaction { return protocol.Transaction{Policy: policy} })
 	if err != nil {
 		return err

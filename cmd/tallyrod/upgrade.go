@@ -47,7 +47,9 @@ func newUpgradeCommand() *cobra.Command {
 		if err := confirmUpgrade(command, *isConfirmed); err != nil {
 			return err
 		}
-		if err := runWithRemote(command, flags.configPath, func(_ *client.Config, remote *mirror.Remote) error { return checkUpgradedRules(command.Context(), remote) }); err != nil {
+		if err := runWithRemote(command, flags.configPath, func(_ *client.Config, remote *mirror.Remote) error {
+			return checkUpgradedRules(command.Context(), remote)
+		}); err != nil {
 			return err
 		}
 		result := upgradeResult{EntryFormat: 2}

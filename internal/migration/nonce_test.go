@@ -35,7 +35,9 @@ func checkNamesakes(generation uint64, isFirstUpgraded bool) error {
 	return nil
 }
 
-func TestMigrationSeparatesClustersWithOneName(t *testing.T) { expectNoError(t, checkNamesakes(1, false)) }
+func TestMigrationSeparatesClustersWithOneName(t *testing.T) {
+	expectNoError(t, checkNamesakes(1, false))
+}
 
 func TestClustersWithOneNameShareNoWrites(t *testing.T) {
 	expectNoError(t, errors.Join(checkNamesakes(0, false), checkNamesakes(0, true)))

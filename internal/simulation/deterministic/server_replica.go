@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/tallyrod/tallyrod/internal/server/chaining"
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
 	"github.com/tallyrod/tallyrod/internal/server/replication"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
@@ -43,6 +44,7 @@ type replicaMemory struct {
 	metadata    []byte
 	savedHead   protocol.TreeHead
 	holder      *valueHolder
+	chains      chaining.Core[*serverRequest]
 	// stagingConfiguration is the one in force.
 	stagingConfiguration *protocol.LogConfiguration
 

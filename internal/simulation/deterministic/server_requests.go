@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"github.com/tallyrod/tallyrod/internal/server/chaining"
 	"github.com/tallyrod/tallyrod/internal/server/recovery"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -16,6 +17,22 @@ func (r *serverReplica) serve(request *serverRequest) {
 		r.scheduleRound(r.world.nowMillis + 1)
 	default:
 		r.stageWrites(request, 0)
+	}
+}
+
+// admitWrite queues request for the next round, unless it waits for a predecessor.
+func (r *serverReplica) admitWrite(request *serverRequest) {
+	requests := []chaining.Request[*serverRequest]{{Call: request, Writes: request.write.Writes}}
+	due := r.chains.Admit(r.getNow(), requests, func(string) uint64 { return r.store.getRecord().GetVersion() })
+	if r.writes = append(r.writes, due...); len(due) == 0 {
+		r.world.countEvent("chained write held for its predecessor")
+		r.world.scheduleOn(r.process, uint64(chaining.MaxHoldTime.Milliseconds())+1, func() { r.resumeWrites(r.chains.Expire(r.getNow())) })
+	}
+}
+
+func (r *serverReplica) resumeWrites(due []*serverRequest) {
+	if r.writes = append(r.writes, due...); len(due) > 0 {
+		r.scheduleRound(r.world.nowMillis + 1)
 	}
 }
 
@@ -54,7 +71,11 @@ func (r *serverReplica) Commit(index uint64, proposal, metadata []byte) error {
 	if err != nil {
 		return err
 	}
+	entryCount := len(r.store.entries)
 	r.applyBatchWrites(batch)
+	for _, entry := range r.store.entries[entryCount:] {
+		r.resumeWrites(r.chains.RecordApplied(entry.Write))
+	}
 	r.store.appendEntry(r.corruptTick(protocol.Entry{TimestampMillis: batch.TimestampMillis, ReadsRoot: batch.ReadsRoot}), r.store.getRecord())
 	r.update(func() {
 		tick := r.sequencing.RecordBatch(r.getNow(), index, batch, r.corruptHead(r.store.getHead(r.Size())))

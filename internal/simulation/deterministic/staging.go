@@ -132,7 +132,7 @@ func (r *serverReplica) startHolder() {
 // stageWrites stages the large values of request from index on, one after the other, and then queues it for a round.
 func (r *serverReplica) stageWrites(request *serverRequest, index int) {
 	if index == len(request.write.Writes) {
-		r.writes = append(r.writes, request)
+		r.admitWrite(request)
 		r.scheduleRound(r.world.nowMillis + 1)
 		return
 	}

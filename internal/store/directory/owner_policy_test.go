@@ -11,6 +11,7 @@ import (
 
 func TestOwnerPolicyReplacesTheKeyOfLaterWrites(t *testing.T) {
 	f, follower := newFixture(t, 17), openFollower(t, true)
+	audit := f.appendAuditedBatches()
 	activation := testLog.NewActivation(protocol.Hash{1})
 	testLog.SignBoundWrite(activation, ownerKey)
 	log, online, publisher := testLog.Activate(activation), protocoltest.NewKey("online1"), protocoltest.NewKey("late")
@@ -51,12 +52,18 @@ func TestOwnerPolicyReplacesTheKeyOfLaterWrites(t *testing.T) {
 			f.entries = append(f.entries, result.Entry)
 		}
 	}
+	for _, batches := range [][]Batch{{{Writes: batch}}, nil} { // A snapshot's link and its batches apply the same rule.
+		if isComplete, err := f.importWithBatches(audit, f.store.Size()-uint64(len(batches)*(len(valid)+1)), batches); !isComplete || err != nil {
+			t.Fatalf("the import with %d batches returned %t, %v", len(batches), isComplete, err)
+		}
+	}
 	replayAll(t, f.store, follower)
 	for _, store := range []*Store{f.store, reopenStore(t, follower)} {
 		checkRecordsUnderPolicies(t, store)
 	}
 	for offset, write := range invalidByOffset {
-		entries := append(f.encodeEntries()[:initialSize+offset], wire.Encode(&protocol.Entry{Write: &write.Write}))
+		entries := f.encodeEntries()[:initialSize+offset]
+		entries = append(entries, wire.Encode(&protocol.Entry{Write: &write.Write}))
 		invalid, err := openFollower(t, true).Replay(signPage(t, entries, 0, len(entries)), Commit{})
 		if err != nil || invalid == nil || invalid.Index != uint64(len(entries)-1) {
 			t.Fatalf("Replay of the invalid write at offset %d returned %+v, %v", offset, invalid, err)
