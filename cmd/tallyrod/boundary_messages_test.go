@@ -28,7 +28,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// requestTypes has every public route. Datagrams reach the same handlers.
+// requestTypes has every public route.
 var requestTypes = map[string]wire.Message{
 	protocol.RouteRead: new(protocol.ReadRequest), protocol.RouteConfirmedRead: new(protocol.ReadRequest), receipt.RouteBatch: new(receipt.BatchRequest),
 	protocol.RouteWrite: new(protocol.WriteRequest), protocol.RouteConfirmedWrite: new(protocol.WriteRequest), protocol.RouteConfirmation: new(protocol.TreeHead),

@@ -13,7 +13,7 @@ import (
 const modulePrefix = "github.com/tallyrod/tallyrod/"
 
 var (
-	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/net/transport", "internal/net/inbound", "internal/net/framing", "internal/net/datagram", "internal/platform/node", "internal/platform/durable", "internal/platform/wait"}
+	inputOutput  = []string{"os", "net/http", "syscall", "log/slog", "internal/net/transport", "internal/net/inbound", "internal/net/framing", "internal/platform/node", "internal/platform/durable", "internal/platform/wait"}
 	nodeOnly     = []string{"github.com/cockroachdb/pebble", "github.com/prometheus", "go.etcd.io/raft", "internal/platform/node", "internal/store/directory"}
 	testingTools = []string{"testing", "internal/simulation", "internal/ledger/ledgertest"}
 )

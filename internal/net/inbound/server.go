@@ -11,10 +11,8 @@ import (
 	"net"
 	"runtime"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -44,8 +42,6 @@ type ServerOptions struct {
 	// handler and again before the response is sent. For a mounted handler,
 	// route is the prefix.
 	Filter func(peer protocol.PublicKey, route string) error
-	// DatagramRoutes are also served on the UDP port with the same number, unless Key is nil.
-	DatagramRoutes []string
 	// Logger, if set, reports callers of another release.
 	Logger *slog.Logger
 
@@ -72,9 +68,7 @@ type Stats struct {
 	Overloads     int64 // calls and connections refused by a limit since the start
 	Handshakes    int64 // completed since the start
 	Resumptions   int64 // among Handshakes
-	// DatagramCalls and DatagramKeyExchanges count since the start.
-	DatagramCalls, DatagramKeyExchanges int64
-	QueueDelay                          time.Duration
+	QueueDelay    time.Duration
 }
 
 type route struct {
@@ -89,7 +83,6 @@ type route struct {
 type Server struct {
 	options    ServerOptions
 	listener   deadlineListener
-	datagrams  *datagramServer // nil without a UDP port
 	tlsConfig  *tls.Config
 	httpServer *fasthttp.Server
 	routes     map[string]*route
@@ -111,8 +104,6 @@ type Server struct {
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
-
-	datagramCallCount, keyExchangeCount atomic.Int64
 
 	mutex                sync.Mutex
 	conns                map[*serverConn]struct{}
@@ -156,27 +147,12 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		err = errors.New("plaintext is allowed only on a loopback address")
 	}
 	if err == nil {
-		err = s.bindPorts(address)
+		s.listener, err = s.listenForConnections(address)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}
 	return s, nil
-}
-
-// bindPorts selects another free TCP port if the UDP port with its number is in use.
-func (s *Server) bindPorts(address string) (err error) {
-	s.listener, err = s.listenForConnections(address)
-	if err != nil || s.options.Key == nil || len(s.options.DatagramRoutes) == 0 {
-		return err
-	}
-	if err = s.listenForDatagrams(); err != nil {
-		s.Close()
-	}
-	if errors.Is(err, syscall.EADDRINUSE) && strings.HasSuffix(address, ":0") {
-		return s.bindPorts(address)
-	}
-	return err
 }
 
 // Address returns the bound host:port.
@@ -225,7 +201,6 @@ func (s *Server) Stats() Stats {
 		Handshakes:    s.handshakeCount.Load(),
 		Resumptions:   s.resumptionCount.Load(),
 
-		DatagramCalls: s.datagramCallCount.Load(), DatagramKeyExchanges: s.keyExchangeCount.Load(),
 		QueueDelay: s.limiter.GetQueueDelay(time.Since(clockOrigin)),
 	}
 }
@@ -237,9 +212,6 @@ func (s *Server) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, s.Close)
-	if s.datagrams != nil {
-		s.goroutines.Go(func() { s.datagrams.serve(ctx) })
-	}
 	for {
 		socket, err := s.listener.Accept()
 		switch {
@@ -256,11 +228,7 @@ func (s *Server) Serve(ctx context.Context) error {
 }
 
 // Close releases the port, which also ends Serve.
-func (s *Server) Close() {
-	if _ = s.listener.Close(); s.datagrams != nil {
-		_ = s.datagrams.socket.Close()
-	}
-}
+func (s *Server) Close() { _ = s.listener.Close() }
 
 // startCall admits a call of requestBytes bytes on the route name.
 func (s *Server) startCall(conn *serverConn, name []byte, requestBytes int) (*Call, error) {

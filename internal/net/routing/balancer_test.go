@@ -25,7 +25,9 @@ func simulateCallsAtInterval(t *testing.T, b *Balancer, callCount int, interval 
 			startedAt := time.Since(origin)
 			index := slices.Index(b.servers, b.selectServer(&Request{Affinity: &Affinity{Seed: uint32(number)}}, startedAt))
 			b.startCall(index)
+			b.mutex.Lock()
 			b.budget = dialBudget{} // These servers need no connection.
+			b.mutex.Unlock()
 			latency := getLatency(index, number)
 			indexes = append(indexes, index)
 			calls.Go(func() { time.Sleep(latency); b.finishCall(index, startedAt, startedAt+latency, nil) })

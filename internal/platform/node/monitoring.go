@@ -131,8 +131,6 @@ func registerTransportMetrics(registry *prometheus.Registry, port string, server
 		func() float64 { return server.Stats().QueueDelay.Seconds() })
 	addCounter("tallyrod_transport_handshakes_total", "Completed TLS handshakes.", func() int64 { return server.Stats().Handshakes })
 	addCounter("tallyrod_transport_resumptions_total", "TLS handshakes that resumed a session.", func() int64 { return server.Stats().Resumptions })
-	addCounter("tallyrod_transport_datagram_calls_total", "Requests that arrived over UDP.", func() int64 { return server.Stats().DatagramCalls })
-	addCounter("tallyrod_transport_datagram_key_exchanges_total", "Datagram requests whose key was not cached.", func() int64 { return server.Stats().DatagramKeyExchanges })
 }
 
 // ReadCounter returns the value of counter.

@@ -97,7 +97,7 @@ func (n *Node) open(role string) (err error) {
 	if n.lock, err = lockDataDirectory(n.Config.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data_directory %s: %w", n.Config.DataDirectory, err)
 	}
-	if err := n.bindServers(role); err != nil {
+	if err := n.bindServers(); err != nil {
 		return err
 	}
 	n.SetNotReady("starting")
@@ -123,7 +123,7 @@ func (n *Node) loadIdentity() error {
 	return err
 }
 
-func (n *Node) bindServers(role string) (err error) {
+func (n *Node) bindServers() (err error) {
 	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections), RepeatsMLKEM: n.Config.RepeatMLKEM, Logger: n.Logger}
 	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true, Logger: n.Logger}
 	if n.Config.Plaintext {

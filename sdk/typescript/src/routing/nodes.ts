@@ -207,10 +207,14 @@ export class Nodes {
   #admitFirstAttempt(servers: Endpoint[], hasEdges: boolean): Endpoint[] {
     const [first, now] = [getElement(servers, 0), performance.now()];
     const busy = servers.find((server) => this.#getHealth(server).callCount > 0);
-    if (!busy || !this.#needsDial(first)) return servers;
-    if (now < this.#budget.getDialTime(now, true)) return [...new Set([busy, ...servers])];
-    this.#budget.spend(this.#getHealth(first), hasEdges);
-    return servers;
+    const isConnected = (server: Endpoint) => this.#getHealth(server).isConnected(now);
+    if (!busy || isConnected(first)) return servers;
+    if (this.#needsDial(first) && now >= this.#budget.getDialTime(now, true)) {
+      this.#budget.spend(this.#getHealth(first), hasEdges);
+      return servers;
+    }
+    // A call does not wait for another's dial while a connection is open, because an overloaded node serves handshakes last.
+    return [...new Set([servers.find(isConnected) ?? busy, ...servers])];
   }
 
   #moveSuspendedLast(endpoints: Endpoint[]): Endpoint[] {
