@@ -79,7 +79,10 @@ func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*api.
 	}
 	if a.addCheckpoint(source.checkpoint); a.isRunning {
 		a.holdCall(source.size, func() {
-			respond(&api.CosignResponse{ReplayedSize: a.log.size, Checkpoint: a.log.checkpoint, Cosignature: a.core.GetLastCosignature(), Evidence: a.core.GetEvidence()})
+			respond(&api.CosignResponse{
+				ReplayedSize: a.log.size, Checkpoint: a.log.checkpoint, Cosignature: a.core.GetLastCosignature(), Evidence: a.core.GetEvidence(),
+				Deletions: a.core.ListForcedDeletions(),
+			})
 		})
 	}
 }

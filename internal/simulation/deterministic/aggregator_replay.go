@@ -62,6 +62,9 @@ func (a *aggregator) fetchPage(source logSource) {
 
 // replayPage has the outcomes of directory.Store.Replay for the entries of source up to end. It reports whether they are valid and on the log.
 func (a *aggregator) replayPage(source logCopy, end uint64) bool {
+	if a.log.isDiskFull {
+		return true
+	}
 	size, checkpoint := a.log.size, source.checkpoint
 	defer a.addCheckpoint(checkpoint)
 	switch {

@@ -131,7 +131,7 @@ func (b *byzantineAggregator) forgeTransaction(epoch uint64) protocol.Transactio
 }
 
 func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
-	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, ActiveSequence: b.acknowledgedEpoch, IsComplete: true}
+	summary := &audit.Summary{AcknowledgmentEpoch: b.acknowledgedEpoch, ActiveSequence: b.acknowledgedEpoch, IsComplete: true, Deletions: b.world.inventDeletions()}
 	if b.forgesEvidence && b.world.main.checkpoint.Size > 1 && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}
@@ -170,7 +170,7 @@ func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(
 	}
 	if b.answers {
 		cosignature := b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), head)[0]
-		respond(&api.CosignResponse{ReplayedSize: source.size, Cosignature: &cosignature})
+		respond(&api.CosignResponse{ReplayedSize: source.size, Cosignature: &cosignature, Deletions: w.inventDeletions()})
 	}
 }
 

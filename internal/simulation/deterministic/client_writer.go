@@ -234,7 +234,7 @@ func (r *writer) searchHolders(searches []outbox.Search, head protocol.TreeHead,
 	}
 	log := r.client.world.findBranch(head)
 	for offset, entry := range log.entries[:log.getOffset(head.Size-1)] {
-		if write := entry.Write; write != nil && write.Version < endVersion && slices.Contains(searches[0].Versions, write.Version) {
+		if write := entry.Write; write != nil && write.Version < endVersion && slices.ContainsFunc(searches[0].Versions, write.HoldsVersion) {
 			holders = append(holders, r.newHolder(write, head, log.getIndex(uint64(offset)), &entry))
 		}
 	}

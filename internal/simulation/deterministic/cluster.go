@@ -31,6 +31,8 @@ type cluster struct {
 	membership replication.Membership
 	// cosignatures are those of the correct aggregators.
 	cosignatures []protocol.Cosignature
+	// deleter is nil outside WorkloadForcing.
+	deleter *deleter
 	clusterFaults
 }
 
@@ -47,6 +49,9 @@ func addCluster(w *world) *cluster {
 		}
 	}
 	w.countEvent(fmt.Sprint("cluster of ", w.plan.voterCount, " voters"))
+	if w.plan.forcing != "" {
+		c.deleter = addDeleter(w)
+	}
 	if w.plan.schedule != nil {
 		c.startSchedule(w.plan.schedule)
 	}

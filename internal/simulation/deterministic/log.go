@@ -141,8 +141,8 @@ type logCopy struct {
 	checkpoint protocol.Checkpoint
 	// proposal counts only if it is larger than checkpoint.
 	proposal protocol.Proposal
-	// isLagging says that the replay has a backlog. Only the adversary reads it.
-	isLagging bool
+	// isLagging says that the replay has a backlog, and isDiskFull that it has stopped.
+	isLagging, isDiskFull bool
 	// firstHashSize is the size below which entries and hashes await their backfill, or 0.
 	firstHashSize uint64
 }
@@ -179,7 +179,7 @@ func (r *logCopy) contains(head protocol.TreeHead) bool {
 // GetStatus implements audit.Log.
 func (r *logCopy) GetStatus() audit.LogStatus {
 	status := audit.LogStatus{Size: r.size, ValuesSize: r.size, FirstHashSize: r.firstHashSize, Proposal: r.getProposal(), Checkpoint: r.checkpoint}
-	if r.size > 0 && r.branch.discardedIndex > 0 {
+	if status.HasBacklog, status.IsDiskFull = r.isLagging, r.isDiskFull; r.size > 0 && r.branch.discardedIndex > 0 {
 		status.ValuesSize = min(r.size, r.branch.discardedIndex)
 	}
 	return status
@@ -232,7 +232,7 @@ func (r *logCopy) Prove(size uint64, positions ...uint64) (protocol.RangeProof, 
 // ObserveWrite implements audit.Log.
 func (r *logCopy) ObserveWrite(key string, version uint64) (*protocol.Observation, error) {
 	for index := r.firstHashSize; index < min(r.size, r.checkpoint.Size); index++ {
-		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.Version == version {
+		if write := r.branch.entries[index].Write; write != nil && write.Key == key && write.HoldsVersion(version) {
 			return r.observeEntry(index), nil
 		}
 	}

@@ -86,6 +86,8 @@ type plan struct {
 	pushesNoEntries bool
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
+	// forcing is empty outside WorkloadForcing.
+	forcing forcingMode
 	bounds
 	clusterPlan
 	handoverPlan
@@ -141,6 +143,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	}
 	if workload == WorkloadCluster {
 		p.addClusterFaults(random)
+		return p
+	}
+	if workload == WorkloadForcing {
+		p.drawForcingPlan(seed, random)
 		return p
 	}
 	if workload == WorkloadHandover {
@@ -204,7 +210,7 @@ func (p *plan) getValidatorFaultLimit() int { return (p.validatorCount - 1) / 3 
 
 // isServerAccountable reports whether the server is honest and no fault keeps it from the ledger or from more than one aggregator.
 func (p *plan) isServerAccountable() bool {
-	return p.isProviderHonest() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() && kind != faultHandover })
+	return p.isProviderHonest() && !p.forcing.isCensoring() && !p.hasClusterFaults() && !slices.ContainsFunc(p.faultKinds, func(kind faultKind) bool { return !kind.isLedgerOnly() && kind != faultHandover })
 }
 
 // listGroupKeys returns the first group with its last replacedCount members replaced.
@@ -236,6 +242,9 @@ func (p *plan) newGenesis() *protocol.Genesis {
 			Servers:          listEndpoints(serverKey),
 			AggregatorGroups: []protocol.AggregatorGroup{listEndpoints(aggregatorKeys[:groupSize]...)},
 		},
+	}
+	if p.forcing != "" {
+		genesis.Log.Descriptor.WriteNonce = 1<<52 + 1
 	}
 	return must(genesis, genesis.Validate())
 }

@@ -26,10 +26,15 @@ const (
 	WorkloadHandover Workload = "handover"
 	// WorkloadProposals has a provider that collects cosignatures and withholds its checkpoints.
 	WorkloadProposals Workload = "proposals"
+	// WorkloadForcing has forced deletions, which the production cluster applies or censors.
+	WorkloadForcing Workload = "forcing"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
 func selectWorkload(seed uint64) Workload {
+	if seed%26 == 12 {
+		return WorkloadForcing
+	}
 	if seed%11 == 10 {
 		return WorkloadAudit
 	}

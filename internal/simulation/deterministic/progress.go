@@ -159,7 +159,7 @@ func (w *world) findLaggingNode() string {
 		}
 	}
 	if w.cluster != nil {
-		return w.cluster.findLaggingReplica()
+		return cmp.Or(w.cluster.findLaggingReplica(), w.cluster.deleter.findMissingDeletion())
 	}
 	return ""
 }

@@ -71,7 +71,7 @@ func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 // applyWrites appends the writes that have the next version. Their signatures are the caller's concern.
 func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 	for _, next := range writes {
-		if b.identity.CheckWrite(&next.Write, b.getRecord().GetVersion(), b.getRecord().Hash(), nil) == nil {
+		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckWrite(&next.Write, b.getRecord().GetVersion(), b.getRecord().Hash(), nil) == nil {
 			h.values[next.Write.ValueHash] = next.Value
 			b.appendEntry(protocol.Entry{Write: &next.Write}, &next.Write)
 		}
@@ -147,7 +147,7 @@ func buildWriteReceipt(b *branch, checkpoint protocol.Checkpoint, request *proto
 	for _, next := range request.Writes {
 		result := protocol.WriteResult{Refusal: &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeConflict, Message: "the version is out of order"}}}
 		isHolder := func(entry protocol.Entry) bool {
-			return entry.Write != nil && entry.Write.Version == next.Write.Version
+			return entry.Write != nil && entry.Write.HoldsVersion(next.Write.Version)
 		}
 		if offset := slices.IndexFunc(b.entries[:b.getOffset(checkpoint.Size-1)], isHolder); offset >= 0 {
 			result = protocol.WriteResult{Holder: &protocol.IndexedEntry{Index: b.getIndex(uint64(offset)), Entry: b.entries[offset]}}

@@ -36,7 +36,9 @@ func (r *serverReplica) sendPush(push cosigning.Push) {
 	w, isFinished := r.world, false
 	finish := func(answer *api.CosignResponse) {
 		if !isFinished {
-			isFinished = true
+			if isFinished = true; answer != nil {
+				r.submitDeletions(push.To.PublicKey, answer.Deletions)
+			}
 			r.updateCosigning(func() { r.cosigning.AddAnswer(r.getNow(), push, answer) })
 		}
 	}

@@ -79,6 +79,9 @@ func requireCoverage(t *testing.T, totals map[string]int) {
 		"report", "timed conviction", "retirement", "successor registration", "write left in state pending", "write left in state receipted",
 		"confirmed call under require", "unconfirmed call under wait", "unconfirmed call under background",
 	}
+	for _, mode := range forcingModes {
+		expected = append(expected, "forced deletions with "+string(mode))
+	}
 	for _, kind := range faultKinds {
 		expected = append(expected, "fault "+string(kind))
 	}

@@ -1,0 +1,255 @@
+package deterministic
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/server/forcing"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forcingMode says what happens to the forced deletions of WorkloadForcing.
+type forcingMode string
+
+const (
+	// forcingFlood has no fault, but a signer and the faulty member that force all they can.
+	forcingFlood forcingMode = "flood"
+	// forcingOutages has every fault of the nodes, the links and the disks.
+	forcingOutages forcingMode = "outages"
+	// forcingPartition keeps all replicas from the aggregators for two epochs, but not from the ledger.
+	forcingPartition forcingMode = "partition"
+	// forcingCensorship has servers that ignore one deletion until the faults end.
+	forcingCensorship forcingMode = "censorship"
+	// forcingLostHolders is forcingCensorship in which all members then restart, lose their disks in turn, or are replaced.
+	forcingLostHolders forcingMode = "censorship with lost holders"
+
+	// The delay is stated here, not imported, so that the checks notice a change to the production value.
+	forcedDelayMillis = 5000
+	// floodMillis is short, because an outbox on a copied store needs one read for each forced deletion of its key.
+	floodMillis   = 3 * forcedDelayMillis
+	partitionSlot = epochBlocks + 6
+)
+
+var forcingModes = []forcingMode{forcingLostHolders, forcingFlood, forcingCensorship, forcingPartition, forcingOutages}
+
+func (m forcingMode) isCensoring() bool { return m == forcingCensorship || m == forcingLostHolders }
+
+// drawForcingPlan runs the production cluster, which has no fault of its own but in forcingOutages.
+func (p *plan) drawForcingPlan(seed uint64, random *rand.Rand) {
+	p.forcing, p.cheat, p.isolatesVictim, p.retirementSlot, p.faultSlots = forcingModes[seed%uint64(len(forcingModes))], cheat{}, false, 0, 4*epochBlocks
+	if p.forcing == forcingOutages {
+		if p.replacementSlot %= p.faultSlots - epochBlocks; random.IntN(2) == 0 {
+			p.addClusterFaults(random)
+		}
+		return
+	}
+	p.faultKinds, p.replacedCount, p.clientLossRate, p.clientRate, p.cheatSlot = nil, 0, 0, 0.6, 8+random.Uint64N(8)
+	p.policies, p.writerRate = []session.Policy{session.PolicyRequire}, 0.4
+	if p.hasFaultyAggregator = p.hasFaultyAggregator || p.forcing == forcingFlood; p.forcing == forcingLostHolders {
+		if p.hasFaultyAggregator = false; random.IntN(3) == 0 {
+			p.replacedCount, p.replacementSlot = groupSize, p.cheatSlot
+		}
+	}
+	if p.forcing == forcingLostHolders || p.forcing == forcingPartition {
+		p.faultKinds, p.faultRate = []faultKind{faultWitness}, 0 // The checks then allow for faults.
+	}
+}
+
+// deleter runs the production enforcement core, and checks what follows.
+type deleter struct {
+	*process
+	world    *world
+	running  *enforcement.Deletion
+	isAsking bool
+	// acknowledged are the deletions that 2f+1 members have acknowledged.
+	acknowledged []acknowledgedDeletion
+	// serverCores has one for each start of a replica.
+	serverCores  map[any]*forcing.Core
+	checkedCount int
+	// hasDeletedEarly says that the key was live in the first quarter of the faults.
+	hasDeletedEarly, hasEnded bool
+}
+
+type acknowledgedDeletion struct{ version, timeMillis uint64 }
+
+func addDeleter(w *world) *deleter {
+	d := &deleter{world: w, serverCores: map[any]*forcing.Core{}}
+	d.process = w.addProcess("deleter", d)
+	w.countEvent("forced deletions with " + string(w.plan.forcing))
+	return d
+}
+
+func (d *deleter) start() { d.isAsking = false }
+
+func (d *deleter) isCensored() bool {
+	return d.world.plan.forcing.isCensoring() && !d.world.faults.hasEnded
+}
+
+func (d *deleter) tick() {
+	w, mode := d.world, d.world.plan.forcing
+	if d.check(); w.faults.hasEnded || w.getSlot() < 4 {
+		return
+	}
+	switch {
+	case mode == forcingOutages && w.drawChance(0.003):
+		d.fillDisk(drawElement(w.random, w.aggregators...))
+	case mode == forcingPartition && w.step == partitionSlot*stepsPerSlot:
+		w.recordFault(2 * epochBlocks)
+		for _, r := range w.cluster.replicas {
+			for _, a := range w.aggregators {
+				w.cutLinks(r.process, []*process{a.process}, 2*epochBlocks)
+			}
+		}
+	}
+	isDue := map[forcingMode]bool{forcingFlood: w.nowMillis < floodMillis-forcedDelayMillis, forcingOutages: w.step%20 == 0, forcingPartition: w.step%100 == 0}[mode]
+	if d.running == nil && (isDue || (mode.isCensoring() && w.getSlot() >= w.plan.cheatSlot && len(d.acknowledged) == 0)) {
+		random := w.drawHash()
+		d.running = &enforcement.Deletion{Log: w.identity, Key: recordKey, SigningKey: ownerKey, IsOwner: true, OperationID: protocol.OperationID(random[:]), Random: w.random}
+		w.mutations[protocol.HashBytes(d.running.OperationID[:])] = &mutation{startMillis: w.nowMillis}
+	}
+	if d.running != nil && !d.isAsking {
+		d.askMembers()
+	}
+}
+
+func (d *deleter) fillDisk(a *aggregator) {
+	w, durationSlots := d.world, d.world.drawBetween(1, 2*epochBlocks)
+	if w.plan.isFaultFree() {
+		return
+	}
+	w.recordFault(durationSlots)
+	w.countEvent("full disk beside a forced deletion")
+	a.log.isDiskFull = true
+	w.schedule(1+min(durationSlots, w.plan.faultSlots-w.getSlot())*stepsPerSlot, func() { a.log.isDiskFull = false })
+}
+
+// askMembers makes one round. The faulty member acknowledges anything and invents the key's state, and so the last correct one is not asked.
+func (d *deleter) askMembers() {
+	w, deletion := d.world, d.running
+	request := deletion.NewRequest(w.drawHash(), 0)
+	var responses []protocol.ForceResponse
+	for _, member := range w.observer.getFinal().getLog().Configurations[0].AggregatorGroups[0] {
+		a := w.findAggregator(member.PublicKey)
+		if a == nil {
+			state := protocol.KeyState{Version: drawElement[uint64](w.random, 0, 1, 1<<40), WriteNonce: drawElement(w.random, 0, w.identity.WriteNonce)}
+			responses = append(responses, protocol.ForceResponse{KeyState: state, IsAcknowledged: true})
+			continue
+		} else if w.byzantine != nil && request.Deletion != nil && w.plan.forcing.isCensoring() && a.index == groupSize-1 {
+			continue
+		}
+		call(w, d.process, a.process, func() (response *protocol.ForceResponse, isAnswered bool) {
+			var err error
+			return response, a.step(func() { response, err = a.core.Force(request, false) }) && err == nil
+		}, func(response *protocol.ForceResponse) {
+			// The key is live for a signer that repeats its deletions.
+			response.IsTombstone = false
+			responses = append(responses, *response)
+		})
+	}
+	d.isAsking = true
+	w.scheduleOn(d.process, 4*stepMillis, func() {
+		if deletion.AddResponses(responses, aggregatorQuorum); deletion.State >= enforcement.Acknowledged {
+			if d.running = nil; request.Deletion != nil {
+				d.recordAcknowledgment(request.Deletion.Version)
+			}
+		}
+		d.isAsking = false
+	})
+}
+
+func (d *deleter) recordAcknowledgment(version uint64) {
+	w := d.world
+	w.countEvent("forced deletion")
+	w.tracef("2f+1 members have acknowledged the forced deletion of version %d", version)
+	if d.acknowledged = append(d.acknowledged, acknowledgedDeletion{version, w.nowMillis}); w.plan.forcing != forcingLostHolders {
+		return
+	}
+	w.recordFault(w.plan.faultSlots)
+	w.scheduleMillis(forcedDelayMillis, func() {
+		if w.plan.replacedCount == 0 && w.drawChance(0.5) {
+			w.replaceDisksSerially(w.aggregators, func() {})
+			return
+		}
+		for _, a := range w.aggregators {
+			w.crashProcess(a.process, 1)
+		}
+	})
+}
+
+// inventDeletions returns what the faulty member and a colluding signer send in a flood: valid deletions, and forged ones.
+func (w *world) inventDeletions() (deletions []protocol.Write) {
+	if w.plan.forcing != forcingFlood || w.nowMillis >= floodMillis || !w.drawChance(0.3) {
+		return nil
+	}
+	for range 4 {
+		random := w.drawHash()
+		deletion := protocol.Write{Key: recordKey, Version: w.main.getRecord().GetVersion() + 2 + w.random.Uint64N(9), Tombstone: true, IsForced: true, OperationID: protocol.OperationID(random[:])}
+		w.mutations[protocol.HashBytes(deletion.OperationID[:])] = &mutation{startMillis: w.nowMillis}
+		if w.identity.SignWrite(&deletion, ownerKey); len(deletions) == 3 {
+			deletion.Version += protocol.MaxForcedSkip / 2
+		}
+		deletions = append(deletions, deletion)
+	}
+	return deletions
+}
+
+// submitDeletions takes those of a member's cosign response.
+func (r *serverReplica) submitDeletions(member protocol.PublicKey, deletions []protocol.Write) {
+	d := r.cluster.deleter
+	if len(deletions) == 0 || d.isCensored() {
+		return
+	}
+	if d.serverCores[r.cosigning] == nil {
+		d.serverCores[r.cosigning] = new(forcing.Core)
+	}
+	selected := d.serverCores[r.cosigning].SelectDeletions(r.getNow(), member, r.cosigning.GetStatus().MemberCount, deletions)
+	if writes := forcing.ListSignedWrites(r.world.identity, selected); len(writes) > 0 {
+		r.update(func() { r.sequencing.Submit(r.getNow(), nil, &sequencing.Submission{Writes: writes}) })
+	}
+}
+
+func (d *deleter) check() {
+	w, mode := d.world, d.world.plan.forcing
+	for ; d.checkedCount < len(w.confirmedOperations); d.checkedCount++ {
+		confirmed := w.confirmedOperations[d.checkedCount]
+		for _, deletion := range d.acknowledged {
+			if confirmed.startMillis > deletion.timeMillis+forcedDelayMillis && w.main.getRecord().GetVersion() < deletion.version && w.faults.lostAggregator == nil {
+				w.failf(Confirmation, "a call is confirmed %d ms after 2f+1 members acknowledged a deletion that the log lacks", confirmed.startMillis-deletion.timeMillis)
+			}
+		}
+	}
+	isWithheld := slices.ContainsFunc(w.observer.finalVerdicts, func(verdict *protocol.Verdict) bool { return verdict.Reason == protocol.ReasonWriteWithheld })
+	switch {
+	case isWithheld && !mode.isCensoring():
+		w.failf(NoGuess, "an honest provider is accused of withholding a deletion")
+	case mode == forcingFlood && slices.ContainsFunc(w.aggregators, func(a *aggregator) bool {
+		return a.suspension == audit.SuspensionWriteWithheld && a.cosignature == nil && w.getSlot() > 8
+	}):
+		w.failf(Suspension, "forced deletions stop the cosigning for an honest provider")
+	case w.faults.hasEnded && !d.hasEnded && mode == forcingCensorship && !isWithheld && d.hasDeletedEarly:
+		w.failf(Detection, "no epoch is unverified with write_withheld after %d slots of censorship", w.plan.faultSlots*3/4)
+	}
+	d.hasEnded, d.hasDeletedEarly = w.faults.hasEnded, d.hasDeletedEarly || (w.getSlot() < w.plan.faultSlots/4 && w.main.getRecord() != nil)
+}
+
+// findMissingDeletion describes an acknowledged deletion that the log lacks, or returns "".
+func (d *deleter) findMissingDeletion() string {
+	if d != nil && len(d.acknowledged) > 0 && d.world.faults.lostAggregator == nil && d.world.main.getRecord().GetVersion() < d.acknowledged[len(d.acknowledged)-1].version {
+		return "the log lacks an acknowledged forced deletion"
+	}
+	return ""
+}
+
+// ReadRecord implements audit.Log.
+func (r *logCopy) ReadRecord(key string) (*protocol.Write, *protocol.Log, error) {
+	if r.size == 0 {
+		return nil, nil, errBeyondLog
+	} else if key != recordKey {
+		return nil, r.branch.identity, nil
+	}
+	return r.branch.records[r.branch.getOffset(r.size-1)], r.branch.identity, nil
+}
