@@ -25,6 +25,7 @@ The first pending write is always sent with its plain signature, so moving down,
 | A new write is not sent while any request of its chain has failed | Behind a request that will be refused it would be refused too, one round trip later, and so would every write after it. The key would stay at two round trips |
 | A key has up to 6 requests, and the server restores their order | See below. The call with the first write sends the request. It takes only writes with its confirmation policy, and if it ends early the other calls send theirs again |
 | A refused chained signature is neither counted nor inspected | The cause may be its predecessor. It is sent once for each send of that one |
+| No chain starts behind a write whose call has failed | At first it did. A program that writes in sequence during an outage could then no longer cancel its second write at once, which two TypeScript tests showed |
 | A conditional write is not chained | It could not move down. It can be a predecessor |
 | Neither is a value above 32 KiB | A server stages it only once the version before it is taken |
 

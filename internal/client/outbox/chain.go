@@ -46,6 +46,9 @@ func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 		return nil
 	}
 	previous, next := queue.pending[count-1], queue.pending[count]
+	if previous.task == nil && previous.link.previousID == 0 && next.ChainedVersions.isEmpty() {
+		return nil // No chain starts behind a write whose call has failed, so the later one can still be canceled at once.
+	}
 	if next.sender != nil || next.link.previousID == previous.link.id || !next.IsQueued || !next.IsUnconditional || !o.canSign(next) ||
 		next.Write.Version != previous.Write.Version+1 || next.KnownVersion < previous.KnownVersion ||
 		o.isForEarlierLog(next) || next.Write.RegistrationVersion != previous.Write.RegistrationVersion {

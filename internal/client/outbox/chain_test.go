@@ -161,6 +161,13 @@ func TestWritesBeyondTheRequestLimitShareOne(t *testing.T) {
 	}
 }
 
+func TestWriteBehindAFailedCallStaysUnsent(t *testing.T) {
+	h := newChainHarness(t)
+	h.isBlocked = true
+	h.put("key", "a")
+	h.expectEqual("state", h.withdraw(h.put("key", "b").Write.OperationID).State, outbox.Failed)
+}
+
 func TestConditionalAndLargeWritesAreNotChained(t *testing.T) {
 	for _, isLarge := range []bool{false, true} {
 		h := newChainHarness(t)

@@ -201,5 +201,6 @@ var tracedTests = []func(*testing.T){
 	TestNewWriteWaitsUntilAChainIsWholeAgain,
 	TestPendingWritesOfOneKeyShareARequest,
 	TestWritesBeyondTheRequestLimitShareOne,
+	TestWriteBehindAFailedCallStaysUnsent,
 	TestConditionalAndLargeWritesAreNotChained,
 }

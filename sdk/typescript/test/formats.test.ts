@@ -115,8 +115,9 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     const facts = {
       ...Object.fromEntries(flagNames.map((name) => [name, name === setName])),
       copyVersions: [105, 106] as const,
+      chainedVersions: [107, 108] as const,
     } as OutboxEntry["facts"];
-    return encodeVersioned(OutboxEntry, { ...outboxWrite, predecessorId: NO_PREDECESSOR, order, facts }).slice(-24);
+    return encodeVersioned(OutboxEntry, { ...outboxWrite, predecessorId: NO_PREDECESSOR, order, facts }).slice(-32);
   };
   const formats = {
     state: encodeVersioned(State, state),

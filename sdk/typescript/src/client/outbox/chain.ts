@@ -56,6 +56,8 @@ export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, v
 export function findChainable(outbox: Outbox, queue: KeyQueue, count: number): OwnWrite | undefined {
   const [previous, next] = [queue.pendingWrites[count - 1], queue.pendingWrites[count]];
   if (!previous || !next || !canExtendChain(outbox, queue, count, next.valueByteCount)) return undefined;
+  // No chain starts behind a write whose call has failed, so the later one can still be canceled at once.
+  if (!previous.waitingTask && !previous.previousSendId && !next.chainedVersions) return undefined;
   const isDue = !next.runningSend && next.previousSendId !== previous.sendId && next.isQueued && next.isUnconditional;
   const follows =
     next.write.version === previous.write.version + 1 &&
