@@ -20,8 +20,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
-// filesPerSession leaves room for the second connections of overlapping calls and of failovers.
-const filesPerSession = 1.5
+// filesPerSession covers a session's connection, one to a further replica, and one to an aggregator during a fault.
+const filesPerSession = 3
 
 // countShards returns how many load processes the limit on open files requires for s.
 func countShards(s *scenario.Scenario) (int, error) {
