@@ -73,16 +73,17 @@ func (b *Balancer) needsDial(index int, now time.Duration) bool {
 
 // admitFirstAttempt returns index, or a server that needs no dial if the budget has none for it. The caller holds the mutex.
 func (b *Balancer) admitFirstAttempt(index int, now time.Duration) int {
-	if b.callCount == 0 || !b.needsDial(index, now) {
+	if b.callCount == 0 || b.options.AvoidsSlowServers || !b.servers[index].needsDial(now) {
 		return index
 	}
-	if now >= b.budget.getDialTime(now, true) {
+	if b.needsDial(index, now) && now >= b.budget.getDialTime(now, true) {
 		b.spendDial(b.servers[index], now)
 		return index
 	}
+	// A call does not wait for another's dial while a connection is open, because an overloaded node serves handshakes last.
 	connectedIndex := index
 	for other := range b.servers {
-		if !b.needsDial(other, now) && (connectedIndex == index || b.isAvailable(other, now)) {
+		if !b.servers[other].needsDial(now) && (connectedIndex == index || b.isAvailable(other, now)) {
 			connectedIndex = other
 		}
 	}

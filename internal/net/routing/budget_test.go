@@ -115,3 +115,25 @@ func TestDialsOfKilledReplicasAreRefunded(t *testing.T) {
 		}
 	})
 }
+
+func TestLastingOverloadFailsNewReadsAtOnce(t *testing.T) {
+	runOnNetwork(t, 1, time.Millisecond, func(n *testNetwork) {
+		n.read(1)
+		n.replicas[0].status.Store(statusBusy)
+		var refusedRead sync.WaitGroup
+		refusedRead.Go(func() { n.read(1) })
+		time.Sleep(briefOverload + testRetryAfter)
+		var immediateCount atomic.Int64
+		n.startReads(20, 50*time.Millisecond, func(duration time.Duration, err error) {
+			if duration == 0 && errors.Is(err, clienterror.ErrUnavailable) && protocol.HasCode(err, protocol.CodeOverloaded) {
+				immediateCount.Add(1)
+			}
+		})
+		if immediateCount.Load() < 10 {
+			t.Errorf("%d of 20 reads failed at once; expected all during the retry times, which are over half", immediateCount.Load())
+		}
+		n.replicas[0].status.Store(http.StatusOK)
+		refusedRead.Wait()
+		n.read(1)
+	})
+}

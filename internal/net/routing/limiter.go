@@ -18,6 +18,10 @@ const (
 	callsPerIncrease = 8
 	// maxReadQueueDelay bounds the backlog of reads, which would otherwise prolong an overload by their whole timeout.
 	maxReadQueueDelay = 2 * time.Second
+	// Once retry times at most overloadMemory apart span briefOverload, a client with up to maxSessionCalls unanswered reads
+	// fails new ones during each. If they waited, the node would get its whole load a little later (journal/queue-delay.md).
+	briefOverload, overloadMemory = maxReadQueueDelay, 5 * time.Second
+	maxSessionCalls               = 64
 )
 
 // Limiter bounds the concurrent calls of a process to what the servers have
@@ -33,6 +37,9 @@ type Limiter struct {
 	// scaledLimit is the limit times callsPerIncrease, or 0 for none.
 	scaledLimit int
 	waiters     list.List // of *limiterWaiter
+	// refusal fails new calls until the uptime retryAt, unless it is nil.
+	refusal                error
+	overloadStart, retryAt time.Duration
 }
 
 type limiterWaiter struct {
@@ -50,6 +57,10 @@ func (l *Limiter) hasCapacity() bool {
 // A call with an earlier refusal precedes the other waiters.
 func (l *Limiter) Acquire(ctx context.Context, refusal error) error {
 	l.mutex.Lock()
+	if l.refusal != nil && refusal == nil && ReadUptime() < l.retryAt {
+		defer l.mutex.Unlock()
+		return fmt.Errorf("%w: %w", clienterror.ErrUnavailable, l.refusal)
+	}
 	if l.hasCapacity() {
 		l.callCount++
 		l.mutex.Unlock()
@@ -118,17 +129,24 @@ func (l *Limiter) reacquire(ctx context.Context, refusal error) error {
 	return l.Acquire(ctx, refusal)
 }
 
-// shedWaiters fails the new calls that have waited for maxReadQueueDelay.
+// shedWaiters takes a refusal with a retry time. It fails the new calls that have waited for maxReadQueueDelay, or all in a lasting overload.
 func (l *Limiter) shedWaiters(refusal error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := ReadUptime()
+	if l.retryAt == 0 || now > l.retryAt+overloadMemory {
+		l.overloadStart = now
+	}
+	l.refusal, l.retryAt = nil, max(l.retryAt, now+getRetryAfter(refusal))
+	if l.retryAt-l.overloadStart > briefOverload && l.callCount+l.waiters.Len() <= maxSessionCalls {
+		l.refusal = refusal
+	}
 	for next := l.waiters.Front(); next != nil; {
 		element, waiter := next, next.Value.(*limiterWaiter)
 		if next = next.Next(); waiter.queuedAt == never {
 			continue
 		}
-		if now-waiter.queuedAt < maxReadQueueDelay {
+		if now-waiter.queuedAt < maxReadQueueDelay && l.refusal == nil {
 			return
 		}
 		l.waiters.Remove(element)

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -16,6 +15,8 @@ import (
 const (
 	// pipelineMargin exceeds the time for which a server holds a response for its confirmation.
 	pipelineMargin = protocol.MaxConfirmationHold + 100*time.Millisecond
+	// A busy caller starts framing.MaxPipelinedCalls calls within burstDuration.
+	burstDuration = 200 * time.Millisecond
 	// maxBlockingBytes is the size of a response at which the calls behind it go to another connection.
 	maxBlockingBytes = 64 << 10
 )
@@ -57,30 +58,33 @@ func (p *connPool) redirectPipelinedCalls(conn *httpConn) {
 
 // The caller of each method below holds the mutex.
 
-// getQueueLimit returns how many short calls may wait for the only connection. A proxy answers
-// them one after another, so a long queue is faster than a handshake only at a distance.
-func (p *connPool) getQueueLimit() int {
-	if len(p.open) > 0 && p.dialDuration < queueMargin {
-		return maxQueuedCalls
+// isBurst reports whether the waiters come from a busy caller. Those that a slow node has accumulated justify no handshake.
+func (p *connPool) isBurst() bool {
+	if p.waiters.Len() < framing.MaxPipelinedCalls {
+		return false
 	}
-	return framing.MaxPipelinedCalls - 1
+	newest, older := p.waiters.Back(), p.waiters.Back()
+	for range framing.MaxPipelinedCalls - 1 {
+		older = older.Prev()
+	}
+	return newest.Value.(*connWaiter).arrivalTime.Sub(older.Value.(*connWaiter).arrivalTime) < burstDuration
 }
 
 func (p *connPool) isQueueTooLong() bool {
-	count := p.waiters.Len()
-	return count > p.getQueueLimit() || count > maxQueuedCalls && p.waiters.Back().Value.(*connWaiter).request == nil
+	return p.isBurst() || p.waiters.Len() > maxQueuedCalls && p.waiters.Back().Value.(*connWaiter).request == nil
 }
 
-// sendPipelinedCalls sends the requests of the waiting short calls, if there is one connection and it accepts them.
+// sendPipelinedCalls sends the requests of the waiting short calls, if there are few connections and one accepts them.
 func (p *connPool) sendPipelinedCalls() {
-	if len(p.open) != 1 || p.waiters.Len() == 0 {
+	if len(p.open) > minConcurrentDials || p.waiters.Len() == 0 {
 		return
 	}
-	conn := slices.Collect(maps.Keys(p.open))[0]
-	for next := p.waiters.Front(); next != nil && conn.acceptsPipelinedCalls && len(conn.pipelinedCalls) < p.getQueueLimit(); {
-		waiting := next.Value.(*connWaiter)
-		if next = next.Next(); waiting.request != nil && conn.countPipelinedBytes()+len(waiting.request) <= maxStartedBytes {
-			p.sendPipelinedCall(conn, waiting)
+	for conn := range p.open {
+		for next := p.waiters.Front(); next != nil && conn.acceptsPipelinedCalls && len(conn.pipelinedCalls)+1 < framing.MaxPipelinedCalls; {
+			waiting := next.Value.(*connWaiter)
+			if next = next.Next(); waiting.request != nil && conn.countPipelinedBytes()+len(waiting.request) <= maxStartedBytes {
+				p.sendPipelinedCall(conn, waiting)
+			}
 		}
 	}
 }
@@ -141,6 +145,7 @@ func (p *connPool) passToPipelinedCall(conn *httpConn) bool {
 		return false
 	}
 	waiting := conn.pipelinedCalls[0].detachWaiter()
+	conn.shortCallTime, p.idleTime = time.Now(), time.Now()
 	if conn.pipelinedCalls = slices.Delete(conn.pipelinedCalls, 0, 1); waiting != nil {
 		waiting.leases <- connLease{conn: conn, isSent: true}
 	} else {

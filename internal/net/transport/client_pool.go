@@ -8,8 +8,6 @@ import (
 	"net"
 	"sync"
 	"time"
-
-	"github.com/tallyrod/tallyrod/internal/net/framing"
 )
 
 // At most minConcurrentDials connections are being opened, or one for every
@@ -49,7 +47,7 @@ type connPool struct {
 	// abandonDial ends the latest dial, which began at dialTime.
 	abandonDial context.CancelFunc
 	dialTime    time.Time
-	// idleTime is when a connection last became idle.
+	// idleTime is when a connection last became idle or passed to a pipelined call.
 	idleTime time.Time
 	// dialDuration is that of the latest connection: two round trips with TLS.
 	dialDuration time.Duration
@@ -64,6 +62,7 @@ type connPool struct {
 // connWaiter is a call without a connection. It is in connPool.waiters unless pipelinedCall is set.
 type connWaiter struct {
 	leases        chan connLease
+	arrivalTime   time.Time
 	element       *list.Element
 	pipelinedCall *pipelinedCall
 	// request is the whole HTTP request, or nil if it may not be pipelined.
@@ -114,7 +113,7 @@ func (p *connPool) acquireConn(ctx context.Context, route string, request []byte
 		p.mutex.Unlock()
 		return connLease{conn: conn}
 	}
-	waiting := &connWaiter{leases: make(chan connLease, 1), request: request, isRead: isRead(route), sent: make(chan struct{}, 1)}
+	waiting := &connWaiter{arrivalTime: time.Now(), leases: make(chan connLease, 1), request: request, isRead: isRead(route), sent: make(chan struct{}, 1)}
 	waiting.element = p.waiters.PushBack(waiting)
 	p.sendPipelinedCalls()
 	p.startDials()
@@ -338,7 +337,7 @@ func (p *connPool) dialForWaiters() {
 
 func (p *connPool) dialAtOnce() {
 	maxDialCount := max(minConcurrentDials, len(p.open)/connsPerDial)
-	if p.prefersOneConn && p.waiters.Len() <= framing.MaxPipelinedCalls && len(p.open) <= 1 {
+	if p.prefersOneConn && !p.isBurst() {
 		maxDialCount = 1 // A second handshake with a stalled node would end no sooner than the first.
 	}
 	if p.prefersOneConn && p.dialErr != nil && len(p.open) == 0 {

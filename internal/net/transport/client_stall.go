@@ -1,10 +1,6 @@
 package transport
 
-import (
-	"time"
-
-	"github.com/tallyrod/tallyrod/internal/net/framing"
-)
+import "time"
 
 // stalledDialDelay follows the latest request to a node that answers on neither of two connections, and grows with each further one.
 // A further one would not help, and its handshake would prolong an overload.
@@ -19,19 +15,22 @@ func (p *connPool) markDiscarding(conn *httpConn) {
 	}
 }
 
-// deferStalledDials reports whether the few waiters of a session must wait for that delay. The caller holds the mutex.
+// deferStalledDials reports whether the waiters of a session must wait for that delay. The caller holds the mutex.
 func (p *connPool) deferStalledDials() bool {
-	if !p.prefersOneConn || len(p.open) < 2 || p.waiters.Len() == 0 || p.waiters.Len() > framing.MaxPipelinedCalls {
+	if !p.prefersOneConn || p.waiters.Len() == 0 || p.isBurst() {
 		return false
 	}
-	delay := min(time.Duration(len(p.open)-1)*stalledDialDelay, maxStalledDialDelay)
-	minAge := delay
+	busyCount, minAge := 0, maxStalledDialDelay
 	for conn := range p.open {
-		if minAge = min(minAge, time.Since(conn.shortCallTime)); conn.shortCallTime.IsZero() || minAge < p.dialDuration+queueMargin {
-			return false
+		if !conn.shortCallTime.IsZero() {
+			busyCount, minAge = busyCount+1, min(minAge, time.Since(conn.shortCallTime))
 		}
 	}
-	if minAge == delay {
+	delay := min(time.Duration(busyCount-1)*stalledDialDelay, maxStalledDialDelay)
+	if busyCount == 1 && p.isPipelineOpen() {
+		delay = stalledDialDelay
+	}
+	if minAge >= delay {
 		return false
 	}
 	if p.stallTimer != nil {
@@ -43,4 +42,14 @@ func (p *connPool) deferStalledDials() bool {
 		p.dialForWaiters()
 	})
 	return true
+}
+
+// isPipelineOpen reports whether the oldest waiter lacks only a free position in a pipeline.
+func (p *connPool) isPipelineOpen() bool {
+	for conn := range p.open {
+		if conn.acceptsPipelinedCalls {
+			return p.waiters.Front().Value.(*connWaiter).request != nil
+		}
+	}
+	return false
 }

@@ -26,15 +26,15 @@ func TestSessionOpensFewConnectionsToAStalledNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var dialCount atomic.Int64
 		client := newStalledClient(t, &dialCount)
-		for range 6 {
+		for range 18 {
 			go func() { _, _ = client.Call(context.WithoutCancel(t.Context()), protocol.RouteRead, nil) }()
-			time.Sleep(600 * time.Millisecond)
+			time.Sleep(200 * time.Millisecond)
 		}
-		if dialCount.Load() != 2 {
-			t.Errorf("6 calls opened %d connections; expected 2", dialCount.Load())
+		if dialCount.Load() != 1 {
+			t.Errorf("18 calls opened %d connections; expected 1", dialCount.Load())
 		}
-		if time.Sleep(2 * time.Second); dialCount.Load() <= 2 {
-			t.Error("no further connection was opened, although both may be dead")
+		if time.Sleep(2 * time.Second); dialCount.Load() <= 1 {
+			t.Error("no further connection was opened, although the first may be dead")
 		}
 	})
 }

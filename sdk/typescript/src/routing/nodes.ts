@@ -167,7 +167,7 @@ export class Nodes {
       budget: this.#budget,
       hasEdges: provider.edges.length > 0,
       needsDial: (endpoint) => this.#needsDial(endpoint),
-      onOverload: (refusal) => limiter.recordRefusal(refusal, !isWrite && getRetryAfterMs(refusal) > 0),
+      onOverload: (refusal) => limiter.recordRefusal(refusal, isWrite ? 0 : getRetryAfterMs(refusal)),
     };
     const results = await limiter.run(scope, () => {
       const servers = this.#orderServers(provider, avoidedUrls);
