@@ -262,6 +262,9 @@ func (i *intake) filterBatch(batch []*submission, check func(*submission) error)
 }
 
 func (i *intake) verifyBatch(batch []*submission, signatures *protocol.SignatureBatch) []*submission {
+	if len(batch) > 0 {
+		i.node.PublicServer.RecordQueueDelay(time.Since(batch[0].arrivalTime))
+	}
 	batch = i.filterBatch(batch, func(submitted *submission) error {
 		attestation := &submitted.attestation
 		if submitted.kind == kindViewQuery {

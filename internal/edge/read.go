@@ -40,7 +40,7 @@ func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 		call.Fail(err)
 	case !e.pendingKeys.Reserve(call.GetConnectionID(), keyCount, maxPendingKeys, sharedPendingKeys):
 		e.metrics.overloads.Inc()
-		call.Fail(errOverloaded)
+		call.Fail(admission.ErrFull)
 	default:
 		e.reads.Add(read)
 	}
@@ -66,12 +66,16 @@ func (e *edge) takeDueReads(shares *admission.ShareQueue[*readCall], now time.Du
 		read.call.Fail(errOverloaded)
 	}
 	return slices.DeleteFunc(due, func(read *readCall) bool {
-		isForwarded := len(read.Request.Queries) > protocol.MaxReadKeys // It is a batch by itself.
-		if isForwarded {
-			e.releaseKeys([]*readCall{read})
+		switch {
+		case read.call.IsExpired():
+			read.call.Fail(admission.ErrExpired)
+		case len(read.Request.Queries) > protocol.MaxReadKeys: // It is a batch by itself.
 			e.forwardRead(read)
+		default:
+			return false
 		}
-		return isForwarded
+		e.releaseKeys([]*readCall{read})
+		return true
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/net/admission"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/internal/receipt"
@@ -93,9 +94,13 @@ func (r *replica) admitRead(call *inbound.Call, takesConfirmation bool) {
 }
 
 func (r *replica) queueRead(read *readCall) {
-	if r.reserveKeys(read) {
+	switch {
+	case r.reserveKeys(read):
 		r.reads.Add(read)
-	} else {
+	case r.sequencer.getStatus().Admission == sequencing.AdmitAll:
+		r.metrics.overloaded.Inc()
+		read.call.Fail(admission.ErrFull)
+	default: // Without a retry time, the client moves to another replica.
 		r.refuseOverload(read.call)
 	}
 }
@@ -103,6 +108,13 @@ func (r *replica) queueRead(read *readCall) {
 func (r *replica) submitReads(arrivals []*readCall) {
 	reads, refused := takeDueRequests(r, r.readShares, arrivals, (*readCall).getDemand)
 	r.failRequests(&requestGroup{reads: refused}, errOverloaded)
+	reads = slices.DeleteFunc(reads, func(read *readCall) bool {
+		isExpired := read.call.IsExpired()
+		if isExpired {
+			r.failRequests(&requestGroup{reads: []*readCall{read}}, admission.ErrExpired)
+		}
+		return isExpired
+	})
 	if len(reads) == 0 {
 		return
 	}

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // A node refuses a fraction of its anonymous calls that grows with its queue delay. A refusal costs about half as much as a
@@ -32,6 +34,12 @@ const (
 	usageDecayTime = time.Second
 	// meanScoreCalls is the number of calls over which the mean score is taken.
 	meanScoreCalls = 256
+)
+
+// ErrFull refuses a read for which a queue has no space, and ErrExpired one whose caller has stopped waiting.
+var (
+	ErrFull    = &protocol.Error{Code: protocol.CodeOverloaded, Message: "this node has too many unanswered reads", RetryAfter: 2 * TargetDelay}
+	ErrExpired = protocol.Errorf(protocol.CodeUnavailable, "the caller's timeout passed while the read was queued")
 )
 
 // Priority orders the routes of a node under overload.

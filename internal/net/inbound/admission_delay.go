@@ -8,7 +8,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// This file applies the node's admission.Limiter. Peers, registered nodes and pings are exempt from it.
+// This file applies the node's admission.Limiter. Registered nodes and pings are exempt from it.
 
 func getPriority(route string) admission.Priority {
 	switch route {
@@ -30,7 +30,7 @@ func (s *Server) RecordQueueDelay(delay time.Duration) { s.limiter.RecordDelay(d
 // checkQueueDelay returns the refusal of a call on route, or nil.
 func (c *serverConn) checkQueueDelay(route *route) error {
 	server := c.server
-	if server.options.PeersOnly || c.isRegistered.Load() || route.name == protocol.RoutePing {
+	if !server.options.RefusesByQueueDelay || c.isRegistered.Load() || route.name == protocol.RoutePing {
 		return nil
 	}
 	now := time.Since(clockOrigin)

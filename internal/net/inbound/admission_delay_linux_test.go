@@ -21,12 +21,12 @@ func startTestServer(t *testing.T, server *Server) {
 	ctx, cancel := context.WithCancel(t.Context())
 	served := make(chan error)
 	go func() { served <- server.Serve(ctx) }()
-	t.Cleanup(func() { cancel(); <-served })
+	t.Cleanup(func() { cancel(); testutil.RequireNoError(t, <-served) })
 }
 
 func TestQueueDelayRefusesReadsOnTheOpenConnection(t *testing.T) {
 	t.Parallel()
-	server, err := Listen("127.0.0.1:0", ServerOptions{})
+	server, err := Listen("127.0.0.1:0", ServerOptions{RefusesByQueueDelay: true})
 	testutil.RequireNoError(t, err)
 	server.limiter = admission.NewLimiter(0, 1)
 	for _, route := range []string{protocol.RouteRead, protocol.RouteReport} {

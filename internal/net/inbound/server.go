@@ -36,6 +36,8 @@ type ServerOptions struct {
 	// cannot read a recording even with a stolen ticket or ticket key. It is off by default because it
 	// costs an edge about a tenth more CPU (journal/edge-cpu.md). Turn it on if that threat matters.
 	RepeatsMLKEM bool
+	// RefusesByQueueDelay applies an admission.Limiter to anonymous calls and handshakes.
+	RefusesByQueueDelay bool
 	// PeersOnly requires mutual TLS with a key from [Server.SetAllowedPeers].
 	PeersOnly bool
 	// Filter, if set, refuses a call by returning an error. It runs before the

@@ -139,7 +139,7 @@ func (n *Node) bindServers() (err error) {
 		}
 		n.certificates = append(n.certificates, certificate)
 	}
-	publicOptions.Certificates = n.certificates
+	publicOptions.Certificates, publicOptions.RefusesByQueueDelay = n.certificates, true
 	if n.PublicServer, err = inbound.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
 		return fmt.Errorf("public port: %w", err)
 	}
