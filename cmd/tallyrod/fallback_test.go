@@ -6,11 +6,13 @@ import (
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
@@ -95,4 +97,61 @@ func TestReadsOutlastAConviction(t *testing.T) {
 		item := c.readItem(reader, "demo/key")
 		return item.Generation == 1 && !item.FromAggregators && string(item.Value) == output
 	})
+}
+
+func TestRevocationsWithoutTheProviderReachTheSuccessor(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	_, gateway := c.startWebServer("gateway --fallback aggregators")
+	c.runCommand("publisher add thief " + strings.TrimSpace(c.runCommand("keygen thief.key")) + " --config owner.yaml")
+	c.runWithCode(0, "forged", "put thief/key --key-file thief.key")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("kept")}, client.Mutation{Key: "demo/revoked", Value: []byte("stolen")})
+	c.killNodes(deployment.RoleServer)
+	c.expectResponse(gateway.URL+"/demo/revoked", http.StatusOK, "stolen")
+
+	// No later command uses these state directories, so no outbox submits the deletions to the successor.
+	var commands sync.WaitGroup
+	for _, arguments := range []string{"delete demo/revoked --state-directory publisher", "publisher revoke thief --config owner.yaml --state-directory owner"} {
+		commands.Go(func() {
+			if output, err := c.newCommand(arguments).CombinedOutput(); getExitCode(err) != exitFailure || !strings.Contains(string(output), "the aggregators enforce it") {
+				t.Errorf("tallyrod %s ended with %v: %s", arguments, err, output)
+			}
+		})
+	}
+	commands.Wait()
+	reader := c.openFallbackReader()
+	for _, key := range []string{"demo/revoked", "thief/key", "_publishers/thief"} {
+		c.expectResponse(gateway.URL+"/"+key, http.StatusServiceUnavailable, "is pending")
+		if _, err := reader.Get(t.Context(), key); !errors.Is(err, client.ErrDeletionPending) {
+			t.Fatalf("a read of %s returned %v; expected ErrDeletionPending", key, err)
+		}
+	}
+	c.expectFallbackValue(reader, "demo/key", 1, "kept")
+
+	c.describeSuccessor()
+	forcedKeys := map[string]bool{}
+	for _, write := range c.startSuccessor("") {
+		forcedKeys[write.Key] = write.Outcome == migration.OutcomeForced
+	}
+	for _, key := range []string{"demo/revoked", "_publishers/thief"} {
+		if item := c.readItem(reader, key); !forcedKeys[key] || item.Found || item.Version < 2 || item.Generation != 1 {
+			t.Fatalf("the successor has %+v, and the forced keys are %v", item, forcedKeys)
+		}
+	}
+	c.expectContains(c.runCommand("publisher revoke thief --delete-records --config owner.yaml"), "1 keys deleted")
+	c.runWithCode(0, "replacement", "put demo/revoked")
+	c.expectValue("demo/revoked", "replacement")
+}
+
+func TestLongFallbackFollowsNewAggregators(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	reader := c.openFallbackReader()
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("first")})
+	c.expectItem(reader, "demo/key", 1, "first")
+	c.replaceAggregators(4)
+	c.runWithCode(0, "second", "put demo/key")
+	c.killNodes(deployment.RoleServer)
+	c.expectFallbackValue(reader, "demo/key", 2, "second")
 }
