@@ -62,12 +62,23 @@ func revokePublisher(command *cobra.Command, flags writeFlags, name string, prec
 		flags.wait = string(client.WriteSaved)
 	}
 	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+		if precedesListing && isRevoked(ctx, c, name) {
+			return nil
+		}
 		status, err := c.RevokePublisher(ctx, name)
 		if precedesListing && errors.Is(err, client.ErrNotFound) {
 			return nil // The listing shows whether an earlier run has revoked it.
 		}
 		return newWriteResults(status, err)
 	})
+}
+
+// isRevoked prevents a second revocation on a successor log, which would hide the version of the last registration.
+func isRevoked(ctx context.Context, c *client.Client, name string) bool {
+	ctx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
+	defer cancel()
+	item, err := c.GetIfChanged(ctx, protocol.RegistrationPrefix+name, protocol.AnyVersion)
+	return err == nil && item.Confirmed && !item.Found && item.Version > 0
 }
 
 // listSignedRecords returns the current records under name, tombstones included, of the last key that was registered for it.
