@@ -120,6 +120,13 @@ func (w *world) finishMemberRead(read *memberRead) {
 			responses = append(responses, other.response)
 		}
 		if quorum := first.cosigners.FindReadQuorum(responses, 0, 1); slices.Contains(quorum, first.response) {
+			// If a correct member says that the write is confirmed, the result rests on its branch, and the others may have the write elsewhere.
+			index := slices.IndexFunc(read.answers, func(answer memberAnswer) bool {
+				return slices.Contains(quorum, answer.response) && answer.response.Claims[0].Anchor.Size == 0
+			})
+			if index >= 0 {
+				first = read.answers[index]
+			}
 			w.checkMemberRead(read, first)
 		}
 	}

@@ -15,6 +15,6 @@ var memberReadMutants = map[string]mutant{
 
 var memberReadCheatMutants = map[string]mutant{
 	"member read after the retirement": {Rule, []patch{{memberReadCorePath, "case c.suspension.isRetired:", "case false:"}}},
-	"member read before catching up":   {Confirmation, []patch{{memberReadCorePath, "!c.cosigner.hasCaughtUp &&", "false &&"}}},
+	"member read before the handover":  {Confirmation, []patch{{memberReadCorePath, "case !c.hasTakenOver(membership):", "case false:"}, {memberReadCorePath, "!c.cosigner.hasCaughtUp &&", "false &&"}}},
 	"member read ignores the branch":   {Confirmation, []patch{{memberReadProtocolPath, "isQuorum = g.hasCommonAnchor(agreeing, index)", "_ = index"}}},
 }
