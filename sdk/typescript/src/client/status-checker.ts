@@ -154,7 +154,7 @@ export class StatusChecker {
       requests.push(request);
       runDetached(request); // A canceled scope does not observe it.
       isProven = await scope.run((wait) =>
-        Promise.race([isFulfilled(request), isFulfilled(Promise.any(requests)), wait.sleep(HEDGE_DELAY_MS)]),
+        Promise.race([isFulfilled(request), isFulfilled(Promise.any(requests)), wait.sleep(HEDGE_DELAY_MS).then(() => false)]),
       );
     }
     if (!isProven) {
