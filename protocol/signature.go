@@ -92,23 +92,40 @@ func (c *SignatureCache) Verify(key PublicKey, message []byte, signature Signatu
 	if c == nil {
 		return key.Verify(message, signature)
 	}
-	var buffer [384]byte
-	digest := HashBytes(append(append(append(buffer[:0], key[:]...), signature[:]...), message...))
-	slot := binary.LittleEndian.Uint64(digest[:]) % uint64(len(c.digests))
-	lock := &c.locks[slot%uint64(len(c.locks))]
-	lock.Lock()
-	cached := c.digests[slot] == digest
-	lock.Unlock()
-	if cached {
+	digest := hashSignature(key, message, signature)
+	if c.contains(digest) {
 		return true
 	}
 	if !key.Verify(message, signature) {
 		return false
 	}
-	lock.Lock()
-	c.digests[slot] = digest
-	lock.Unlock()
+	c.add(digest)
 	return true
+}
+
+func hashSignature(key PublicKey, message []byte, signature Signature) Hash {
+	var buffer [384]byte
+	return HashBytes(append(append(append(buffer[:0], key[:]...), signature[:]...), message...))
+}
+
+// lockSlot returns the slot of digest and its mutex, which the caller must unlock.
+func (c *SignatureCache) lockSlot(digest Hash) (*Hash, *sync.Mutex) {
+	index := binary.LittleEndian.Uint64(digest[:]) % uint64(len(c.digests))
+	lock := &c.locks[index%uint64(len(c.locks))]
+	lock.Lock()
+	return &c.digests[index], lock
+}
+
+func (c *SignatureCache) contains(digest Hash) bool {
+	slot, lock := c.lockSlot(digest)
+	defer lock.Unlock()
+	return *slot == digest
+}
+
+func (c *SignatureCache) add(digest Hash) {
+	slot, lock := c.lockSlot(digest)
+	defer lock.Unlock()
+	*slot = digest
 }
 
 // Code implements wire.Message.

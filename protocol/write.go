@@ -329,13 +329,8 @@ func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
 // VerifyRecord checks that record was signed by the owner, or by a publisher
 // whom the owner registered. Whether that registration was current is left to the audit.
 func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
-	var registration *Write
-	if registrationKey, delegable := GetRegistrationKey(record.Key); delegable && endorsement != nil {
-		registration = &Write{
-			Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
-			OperationID: endorsement.OperationID, Signer: cmp.Or(endorsement.Signer, l.Owner), Signature: endorsement.Signature,
-			Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
-		}
+	registration := l.buildRegistration(record, endorsement)
+	if registration != nil {
 		if !l.WasOwnerKey(registration.Signer) {
 			return fmt.Errorf("the registration for key %q is signed by %s, which is no key of the directory owner", record.Key, registration.Signer)
 		}
@@ -347,4 +342,17 @@ func (l *Log) VerifyRecord(record *Write, endorsement *Endorsement) error {
 		return fmt.Errorf("record is unauthorized: %s", err.Error())
 	}
 	return l.VerifyWriteSignature(record)
+}
+
+// buildRegistration returns the write by which endorsement registers the signer of record, or nil.
+func (l *Log) buildRegistration(record *Write, endorsement *Endorsement) *Write {
+	registrationKey, delegable := GetRegistrationKey(record.Key)
+	if !delegable || endorsement == nil {
+		return nil
+	}
+	return &Write{
+		Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
+		OperationID: endorsement.OperationID, Signer: cmp.Or(endorsement.Signer, l.Owner), Signature: endorsement.Signature,
+		Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
+	}
 }

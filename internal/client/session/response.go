@@ -16,6 +16,7 @@ func (c *Call) NewReadRequest(salt protocol.Hash, queries []protocol.KeyQuery) p
 
 // VerifyRead checks the response to a read. confirmation may be nil, and an invalid one counts as absent.
 func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.ReadResponse, confirmation *protocol.Confirmation) {
+	c.preverifyResponse(response.Checkpoint, confirmation, response.Results[:min(len(request.Queries), len(response.Results))])
 	frontier, err := c.Log.VerifyRead(c.Views, request, response)
 	if err == nil {
 		err = c.checkVersions(request, response)
@@ -44,6 +45,7 @@ func (c *Call) VerifyRead(request *protocol.ReadRequest, response *protocol.Read
 
 // VerifyWrite is VerifyRead for a write.
 func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.WriteResponse, confirmation *protocol.Confirmation) {
+	c.preverifyResponse(response.Checkpoint, confirmation, nil)
 	frontier, err := c.Log.VerifyWrite(c.Views, request, response)
 	if err != nil {
 		c.rejectWithProof(response.Checkpoint, &response.Proof, err)
@@ -60,6 +62,15 @@ func (c *Call) VerifyWrite(request *protocol.WriteRequest, response *protocol.Wr
 	}
 	for _, observation := range ObserveHolders(response, true) {
 		c.receipts = append(c.receipts, wire.Encode(&observation))
+	}
+}
+
+func (c *Call) preverifyResponse(checkpoint protocol.Checkpoint, confirmation *protocol.Confirmation, results []protocol.ReadResult) {
+	if confirmation == nil {
+		return
+	}
+	if configuration := c.Log.findCosigningConfiguration(confirmation.ConfigurationSequence); configuration != nil {
+		protocol.NewCosigners(c.Log.Ledger, c.Log.Log, configuration).PreverifyResponse(checkpoint, confirmation, results)
 	}
 }
 
