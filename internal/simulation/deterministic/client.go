@@ -32,7 +32,8 @@ type client struct {
 	// writer is nil for a client that only reads.
 	writer *writer
 
-	core *session.Core
+	core         *session.Core
+	statusChecks *statusDriver
 	// tickMillis is the time of the next Tick, or 0.
 	tickMillis uint64
 	// operationCount is for the next session. The running one ends when runningCount operations have.
@@ -51,6 +52,7 @@ func (w *world) newClient() *client {
 	// A client with stored state last ran at any earlier time.
 	configurations := w.observer.finalConfigurations[:1+w.random.IntN(len(w.observer.finalConfigurations))]
 	c.status = &session.LogStatus{Log: w.identity, Ledger: w.ledgerID, Configurations: configurations, LogFacts: session.LogFacts{IsChecked: w.drawChance(0.7)}}
+	c.statusChecks = newStatusDriver(c)
 	w.countEvent("client")
 	return c
 }
@@ -76,6 +78,7 @@ func (c *client) start() {
 		config.MaxReceipts = -1
 	}
 	c.core, c.tickMillis, c.side, c.sessionRecord = session.New(config, c.status), 0, w.drawSide(), w.newSessionRecord()
+	c.statusChecks = newStatusDriver(c)
 	c.update(func() { c.core.Restore(w.getNow(), c.loadStore()) })
 	if c.writer != nil {
 		c.writer.start()
@@ -211,9 +214,14 @@ func (c *client) sendRequest(request *serverRequest, receive func(wire.Message, 
 	finish := func(receipt wire.Message, err error) {
 		if !isFinished {
 			isFinished = true
-			receive(receipt, err)
+			if err == nil && request.confirmation != nil { // Only cosignatures wait for the status.
+				c.statusChecks.await(c.statusChecks.tracker.Renew, func(error) { receive(receipt, nil) })
+			} else {
+				receive(receipt, err)
+			}
 		}
 	}
+	c.statusChecks.update(c.statusChecks.tracker.Prefetch)
 	target := drawElement(w.random, w.endpoints...)
 	reply := w.newReply(target.getProcess(), c.process)
 	request.sender, request.respond = c.process, func(receipt wire.Message, err error) {

@@ -128,7 +128,7 @@ func (d *delivery) finishCollection() {
 	case d.IsMatched:
 		d.postToLedger()
 	default:
-		c.queryStatus(true, func(error) {})
+		c.statusChecks.await(c.statusChecks.tracker.StartAfterFailure, func(error) {})
 		d.postToLedger()
 	}
 }
@@ -139,7 +139,7 @@ func (d *delivery) requestAcknowledgment(aggregator protocol.Endpoint, uploads *
 	w.requestAcknowledgment(c.process, aggregator.PublicKey, d.recorded, false, func(response protocol.Acknowledgment) {
 		acknowledgment, err := d.VerifyAcknowledgment(aggregator, &response)
 		if errors.Is(err, session.ErrUnknownConfiguration) {
-			c.queryStatus(false, func(error) {})
+			c.statusChecks.await(c.statusChecks.tracker.Start, func(error) {})
 		}
 		if err != nil {
 			return

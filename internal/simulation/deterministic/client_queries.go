@@ -10,7 +10,6 @@ import (
 // The timeouts are those of package client.
 const (
 	hedgeMillis         = 400
-	statusTimeoutMillis = 3000
 	uploadTimeoutMillis = 3000
 )
 
@@ -58,7 +57,7 @@ func hasCount[Answer any](count int) func([]Answer) bool {
 
 func (c *client) startQueries(effects *session.Effects) {
 	if effects.QueryStatus {
-		c.queryStatus(false, func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
+		c.statusChecks.await(c.statusChecks.tracker.Start, func(err error) { c.update(func() { c.core.FinishStatusQuery(c.world.getNow(), err) }) })
 	}
 	for _, query := range effects.ConfirmationQueries {
 		c.queryConfirmation(query)
@@ -88,34 +87,6 @@ func (c *client) canReach(memberIndex int) bool {
 	default:
 		return !w.drawChance(w.plan.clientLossRate)
 	}
-}
-
-func (c *client) queryStatus(isSampled bool, finish func(error)) {
-	w := c.world
-	witnessCount := w.genesis.GetValidatorWitnessCount()
-	if isSampled {
-		witnessCount = 1
-	}
-	collection[*protocol.LogStatus]{
-		nodeCount: w.plan.validatorCount, firstCount: witnessCount, timeoutMillis: statusTimeoutMillis, isComplete: hasCount[*protocol.LogStatus](witnessCount),
-		ask: func(index int, receive func(*protocol.LogStatus)) {
-			call(w, c.process, w.validators[index].process, w.validators[index].getLogStatus, receive)
-		},
-	}.run(w, c.process, func(statuses []*protocol.LogStatus) {
-		var err error
-		if len(statuses) < witnessCount {
-			err = errRequestTimeout
-		}
-		if len(statuses) > 0 {
-			latest := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare)
-			if latest.LatestConfiguration().Descriptor != w.identity.LogDescriptor {
-				latest = &protocol.LogStatus{Retired: true} // No node runs the successor.
-			}
-			c.hasSeenLogEnd = c.hasSeenLogEnd || latest.Convicted || latest.Retired
-			c.mergeStatus(session.NewLogFacts(latest, err == nil && !isSampled), latest.Configurations)
-		}
-		finish(err)
-	})
 }
 
 func (c *client) mergeStatus(facts session.LogFacts, configurations []protocol.LogConfiguration) {

@@ -1,0 +1,148 @@
+package deterministic
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/client/status"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// statusDriver runs the production status.Tracker of one session, the way package client does.
+type statusDriver struct {
+	client  *client
+	tracker status.Tracker
+	// waiters run when the running check ends.
+	waiters []func()
+	// memberOrder is the session's order of group 0.
+	memberOrder        []int
+	hasAskedAggregator bool
+}
+
+func newStatusDriver(c *client) *statusDriver {
+	w := c.world
+	d := &statusDriver{client: c, memberOrder: w.random.Perm(groupSize)}
+	d.tracker.Config = status.Config{
+		Ledger: &w.genesis.Ledger, GenerateHash: w.drawHash, GetRoundTrip: func() time.Duration { return stepMillis * time.Millisecond },
+		GetMemberCount: func() int { return groupSize - aggregatorQuorum + 1 },
+	}
+	return d
+}
+
+func (d *statusDriver) update(event func(now time.Time)) {
+	c, w := d.client, d.client.world
+	event(w.genesis.StartTime.Add(w.getNow()))
+	effects := d.tracker.TakeEffects()
+	if effects.TickAfter > 0 {
+		w.scheduleOn(c.process, uint64(effects.TickAfter.Milliseconds())+1, func() { d.update(d.tracker.Tick) })
+	}
+	for _, request := range effects.Requests {
+		d.performRequest(request, func(err error) { d.update(func(now time.Time) { d.tracker.FinishRequest(now, request, err) }) })
+	}
+	if effects.Finished != nil {
+		waiters := d.waiters
+		d.waiters = nil
+		for _, resume := range waiters {
+			resume()
+		}
+	}
+}
+
+// await calls finish in a later event with the error of the check that start returns, or at once if that is nil.
+func (d *statusDriver) await(start func(now time.Time) *status.Check, finish func(error)) {
+	var check *status.Check
+	d.update(func(now time.Time) { check = start(now) })
+	switch {
+	case check == nil:
+		finish(nil)
+	case check.IsFinished:
+		d.client.world.scheduleOn(d.client.process, 1, func() { finish(check.Err) })
+	default:
+		d.waiters = append(d.waiters, func() { finish(check.Err) })
+	}
+}
+
+func (d *statusDriver) performRequest(request status.Request, finish func(error)) {
+	c, w := d.client, d.client.world
+	if request.Source == status.SourceValidators {
+		if !d.hasAskedAggregator {
+			w.failf(Rule, "%s asks the validators for the status before any aggregator", c.name)
+		}
+		d.queryValidators(request, finish)
+		return
+	}
+	relay, isFaulty, isReachable := drawElement(w.random, w.endpoints...).getProcess(), !w.plan.isProviderHonest(), true
+	if request.Source == status.SourceAggregator {
+		index := d.memberOrder[request.Member]
+		target := w.findMember(c.status.GetCosigners().Group[index].PublicKey)
+		_, isCorrect := target.(*aggregator)
+		relay, isFaulty, isReachable, d.hasAskedAggregator = target.getProcess(), !isCorrect, c.canReach(index), true
+	}
+	sentSlot, isFinished := w.getSlot(), false
+	end := func(response *protocol.StatusResponse) {
+		if isFinished {
+			return
+		}
+		if isFinished = true; response == nil {
+			finish(errRequestTimeout)
+			return
+		}
+		proven, err := request.VerifyResponse(w.genesis, w.ledgerID, response, signatureCache)
+		if err == nil {
+			w.checkRelayedStatus(c, proven, sentSlot)
+			c.adoptStatus(proven, true)
+		}
+		finish(err)
+	}
+	if isReachable {
+		callAndHold(w, c.process, relay, func(respond func(*protocol.StatusResponse)) { w.relayStatus(relay, isFaulty, request, respond) }, end)
+	}
+	w.scheduleOn(c.process, uint64(request.Timeout.Milliseconds()), func() { end(nil) })
+}
+
+func (d *statusDriver) queryValidators(request status.Request, finish func(error)) {
+	c, w := d.client, d.client.world
+	witnessCount := w.genesis.GetValidatorWitnessCount()
+	w.countEvent("status from the validators")
+	collection[*protocol.LogStatus]{
+		nodeCount: w.plan.validatorCount, firstCount: witnessCount, timeoutMillis: uint64(request.Timeout.Milliseconds()), isComplete: hasCount[*protocol.LogStatus](witnessCount),
+		ask: func(index int, receive func(*protocol.LogStatus)) {
+			call(w, c.process, w.validators[index].process, w.validators[index].getLogStatus, receive)
+		},
+	}.run(w, c.process, func(statuses []*protocol.LogStatus) {
+		var err error
+		if len(statuses) < witnessCount {
+			err = errRequestTimeout
+		}
+		if len(statuses) > 0 {
+			c.adoptStatus(slices.MaxFunc(statuses, (*protocol.LogStatus).Compare), err == nil)
+		}
+		finish(err)
+	})
+}
+
+func (c *client) adoptStatus(proven *protocol.LogStatus, isChecked bool) {
+	if proven.LatestConfiguration().Descriptor != c.world.identity.LogDescriptor {
+		proven = &protocol.LogStatus{Retired: true} // No node runs the successor.
+	}
+	c.hasSeenLogEnd = c.hasSeenLogEnd || proven.Convicted || proven.Retired
+	c.mergeStatus(session.NewLogFacts(proven, isChecked), proven.Configurations)
+}
+
+// checkRelayedStatus checks that accepted has every verdict, conviction and retirement of the blocks that were old in sentSlot.
+func (w *world) checkRelayedStatus(c *client, accepted *protocol.LogStatus, sentSlot uint64) {
+	w.countEvent("relayed status")
+	// The bound is stated here, not imported, so that the check notices a change to the production value.
+	maxAge := 2*w.plan.confirmationDepth + epochBlocks/2
+	for _, block := range slices.Backward(w.observer.finalChain) {
+		if block.header.Slot+maxAge > sentSlot {
+			continue
+		}
+		if old := block.getLog(); accepted.LatestConfiguration().Descriptor == w.identity.LogDescriptor &&
+			(accepted.DecidedEpochs < old.Progress.DecidedEpochs || (old.ConvictionCount > 0 && !accepted.Convicted) || (old.Retired && !accepted.Retired)) {
+			w.failf(Suspension, "%s accepts a relayed status that is older than the final block of slot %d", c.name, block.header.Slot)
+		}
+		return
+	}
+}
