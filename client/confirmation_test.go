@@ -183,7 +183,7 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.change(func() { f.relays = true })
+			f.change(func() { f.relays, f.relaysStatus = true, true }) // The client then has no connection to an aggregator that could relay.
 			f.intercept(intercept, f.servers...)
 			c := f.newClient(client.Options{})
 			f.get(c, "key")
