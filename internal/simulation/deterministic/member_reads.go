@@ -22,7 +22,7 @@ type memberReads struct {
 const maxMemberReadSteps = 4
 
 type memberRead struct {
-	// minimumVersion is the highest that a confirmed call or an earlier read had returned at the start.
+	// minimumVersion is the highest that a confirmed call or an earlier read had returned at the start, or of an acknowledged forced deletion.
 	minimumVersion uint64
 	dueSteps       []uint64
 	answers        []memberAnswer
@@ -71,6 +71,11 @@ func (w *world) tickMemberReads() {
 		m.running = &memberRead{minimumVersion: m.latest.GetVersion()}
 		for _, confirmed := range w.confirmedOperations {
 			m.running.minimumVersion = max(m.running.minimumVersion, confirmed.version)
+		}
+		if w.cluster != nil && w.cluster.deleter != nil {
+			for _, deletion := range w.cluster.deleter.acknowledged {
+				m.running.minimumVersion = max(m.running.minimumVersion, deletion.version)
+			}
 		}
 		for range w.aggregators {
 			m.running.dueSteps = append(m.running.dueSteps, w.step+m.random.Uint64N(maxMemberReadSteps))
@@ -140,7 +145,7 @@ func (w *world) checkMemberRead(read *memberRead, result memberAnswer) {
 		w.countEvent("read without the provider after a conviction")
 	}
 	if version := result.record.GetVersion(); version < read.minimumVersion {
-		w.failf(Confirmation, "a read without the provider returns version %d, but started after version %d was returned", version, read.minimumVersion)
+		w.failf(Confirmation, "a read without the provider returns version %d, but started after version %d was returned or forced", version, read.minimumVersion)
 	} else if version > m.latest.GetVersion() {
 		m.latest = result.record
 	}

@@ -18,3 +18,7 @@ var memberReadCheatMutants = map[string]mutant{
 	"member read before the handover":  {Confirmation, []patch{{memberReadCorePath, "case !c.hasTakenOver(membership):", "case false:"}, {memberReadCorePath, "!c.cosigner.hasCaughtUp &&", "false &&"}}},
 	"member read ignores the branch":   {Confirmation, []patch{{memberReadProtocolPath, "isQuorum = g.hasCommonAnchor(agreeing, index)", "_ = index"}}},
 }
+
+var memberReadForcingMutants = map[string]mutant{
+	"member read of a deleted key": {Confirmation, []patch{{memberReadCorePath, "deletedKeys[key] || ", ""}}},
+}

@@ -1,0 +1,44 @@
+package audit_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestPendingDeletionsStopReadsAndFollowTheLastHead(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m := c.members[0]
+	deletions := []protocol.Write{*c.signForcedDeletion("p0", "p0/key", 1000), *c.signForcedDeletion("owner", "_publishers/p1", 1000)}
+	for _, deletion := range deletions {
+		if !c.forceDeletion(m, &deletion) {
+			t.Fatalf("the deletion of %s is not acknowledged", deletion.Key)
+		}
+	}
+	keys := []string{"p0/key", "p1/key", "_publishers/p1", "p0/other", "p2/key"}
+	_, claims, err := m.core.ClaimRecords(keys)
+	c.requireNoError(err)
+	for index, claim := range claims {
+		if (claim.Kind == protocol.ClaimDeletionPending) != (index < 3) {
+			t.Errorf("the claim for %s is %+v", keys[index], claim)
+		}
+	}
+
+	c.applyForcedDeletion(deletions[0]) // No quorum cosigns it.
+	m.log.replayFrom(c.server)
+	m.core.Tick(c.nowMillis + 100)
+	last, err := m.core.Retire(c.sealRetirement("owner"))
+	c.requireNoError(err)
+	response, signer := protocol.RetireResponse{LastHead: *last, Deletions: m.core.ListUnconfirmedDeletions()}, c.genesis.Log.AggregatorGroups[0][0].PublicKey
+	if !slices.Equal(response.Deletions, deletions) {
+		t.Fatalf("the last head has the deletions %+v; expected %+v", response.Deletions, deletions)
+	}
+	c.requireNoError(response.VerifySigner(c.genesis.ID(), c.identity, signer))
+	if response.Deletions = nil; response.VerifySigner(c.genesis.ID(), c.identity, signer) == nil {
+		t.Error("the last head is valid without its deletions")
+	}
+	if _, _, err := m.core.ClaimRecords(keys); !protocol.HasCode(err, protocol.CodeUnavailable) {
+		t.Errorf("a read after the retirement has the error %v; expected CodeUnavailable", err)
+	}
+}
