@@ -40,6 +40,7 @@ var requestTypes = map[string]wire.Message{
 	api.RouteStage:         new(api.StageRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
+	protocol.RouteForce:      new(protocol.ForceRequest),
 	protocol.RouteMemberRead: new(protocol.MemberReadRequest), protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),
 	protocol.RouteRecordProof: new(protocol.RecordRequest), ledgerapi.RouteRecords: new(protocol.RecordRequest), ledgerapi.RouteFindRecord: new(ledgerapi.LabelRequest),
 	ledgerapi.RouteHeads: new(ledgerapi.HeadsRequest), ledgerapi.RouteState: new(protocol.Hash), ledgerapi.RouteFinal: new(protocol.Hash),

@@ -1,6 +1,6 @@
 export { Client } from "./client/client.js";
 export type { CallOptions, ClientOptions, ConfirmationPolicy, GetOptions, WriteOptions } from "./client/options.js";
-export { DeletionPendingError, NotCoveredError, UnconfirmedError, UnknownOutcomeError } from "./client/results.js";
+export { DeletionForcedError, DeletionPendingError, NotCoveredError, UnconfirmedError, UnknownOutcomeError } from "./client/results.js";
 export type { AttestationResult, Item, Query, WriteReceipt, WriteState, WriteStatus } from "./client/results.js";
 export type { Transport, TransportRequest, TransportResponse } from "./routing/transport.js";
 export { type ErrorCode, hasCode, TallyrodError } from "./errors.js";

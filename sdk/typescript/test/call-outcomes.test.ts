@@ -55,6 +55,7 @@ test("a deletion needs no read after a confirmed conflict", async (context) => {
   let attemptCount = 0;
   const transport = interceptRequests(async ({ url }, forward) => {
     routes.push(...(/(read|write|holder)$/.exec(url)?.slice(1) ?? []));
+    if (url.endsWith("/v1/force")) throw new Error("only the ordinary deletion is tested");
     if (url.endsWith("write") && attemptCount++ < 2) for (const value of "ab") await other.put(key, value, { signal });
     return forward();
   });

@@ -64,7 +64,10 @@ export class ModelProvider {
   readonly savedIds = new Set<Hex>();
   /** Makes each successor state that it starts with all confirmed writes. */
   keepsConfirmedWrites = false;
-  readonly nodes = { roundTrip: { estimateMs: 40 } };
+  readonly nodes = {
+    roundTrip: { estimateMs: 40, extendTimeout: (timeoutMs: number) => timeoutMs },
+    callNode: () => Promise.reject(new Error("unreachable")),
+  };
   #tickCount = 0;
   #state: number;
 
@@ -143,9 +146,14 @@ export class ModelProvider {
   }
 
   /** Is `Network.listConfigurations`. */
-  listConfigurations(): [] {
-    return [];
+  listConfigurations(logId: Hex) {
+    return logId === this.log.id ? [{ sequence: 0, descriptor: { generation: Infinity }, aggregatorGroups: [[{}]] }] : [];
   }
+
+  /** These are the parts of `Network` for a forced deletion, which reaches no aggregator. */
+  readonly genesis = { id: ZERO_HASH };
+  readonly checkStatusAfterFailure = () => Promise.resolve();
+  readonly prefetchStatus = () => undefined;
 
   /** Is `Exchanger.loadSession`. */
   loadSession(): Promise<{ log: Hex }> {

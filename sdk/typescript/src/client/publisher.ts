@@ -1,12 +1,13 @@
 import { runDetached, Scope } from "../concurrency/scope.js";
 import { KeyedMutex } from "../concurrency/semaphore.js";
 import { checkInteger, TallyrodError } from "../errors.js";
-import { ZERO_HASH } from "../protocol/bytes.js";
+import { type Hex, ZERO_HASH } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
 import { hashValue } from "../protocol/hash.js";
 import { getRegistrationKey, MAX_VALUE_BYTES } from "../protocol/write.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
+import { DeletionForcer } from "./forced.js";
 import { DEFAULT_TIMEOUT_MS } from "./options.js";
 import { generateId, type OutboxStore } from "./outbox-store.js";
 import { advanceTask, type CallResult, detachCall, type Mutation, type OutboxCall, submitMutation } from "./outbox/call.js";
@@ -33,6 +34,7 @@ export type KeyChange = Pick<Mutation, "key" | "value" | "expectedVersion">;
 export class Publisher {
   /** Keeps the calls of a key in order until the core has them. */
   readonly #mutex = new KeyedMutex();
+  readonly #forcer: DeletionForcer;
   #clockOffsetMs = Infinity;
 
   constructor(
@@ -40,16 +42,27 @@ export class Publisher {
     private readonly exchanger: Exchanger,
     private readonly outbox: OutboxStore,
     private readonly sender: Sender,
-  ) {}
+  ) {
+    this.#forcer = new DeletionForcer(context, outbox);
+  }
 
   /** Returns once the write is receipted. */
   async applyMutation(call: Call, change: KeyChange): Promise<WriteStatus> {
+    this.#checkMutation(change);
+    const operationId = generateId();
+    const ordinary = this.#runMutation(call, change, operationId);
+    const isForceable = !change.value && change.expectedVersion === undefined;
+    return isForceable ? this.#forcer.enforceDeletion(call.scope, change.key, operationId, ordinary) : ordinary;
+  }
+
+  async #runMutation(call: Call, change: KeyChange, operationId: Hex): Promise<WriteStatus> {
     const { key, value } = change;
     const { scope } = call;
-    this.#checkMutation(change);
+    const waitForForcedDeletion = value && this.#forcer.orderPut(key);
     const submitChange = async (coreCall: OutboxCall) => {
-      const mutation = { ...change, operationId: generateId(), valueHash: value ? await hashValue(value) : ZERO_HASH };
+      const mutation = { ...change, operationId, valueHash: value ? await hashValue(value) : ZERO_HASH };
       await this.exchanger.loadSession(scope);
+      await waitForForcedDeletion?.(scope);
       await this.#waitForCapacity(scope, RECORD_OVERHEAD_BYTES + key.length + (value?.length ?? 0));
       this.#advanceClock();
       await this.sender.commitEvent(scope, (outbox) => submitMutation(outbox, coreCall, mutation));

@@ -81,6 +81,14 @@ export class UnknownOutcomeError extends TallyrodError {
   }
 }
 
+/** Reports a deletion that the provider has not confirmed, but that 2f + 1 aggregators hold. After 5 s they confirm nothing until it applies. */
+export class DeletionForcedError extends UnknownOutcomeError {
+  constructor(write: WriteStatus, cause: unknown) {
+    super(write, cause);
+    this.message += "; the aggregators enforce the deletion, so it cannot be canceled";
+  }
+}
+
 /** Reports a call that has no result because nothing shows that the log is valid. Its code is `unavailable`, so a later call may succeed. */
 export class UnconfirmedError extends TallyrodError {
   constructor(

@@ -4,6 +4,7 @@ import { check, getElement } from "./check.js";
 import { bool, bytes, type Codec, encode, hash, type Infer, list, merge, optional, signature, struct, uint } from "./codec.js";
 import { type Endpoint, getQuorum, type LogConfiguration, MAX_GROUP_SIZE } from "./configuration.js";
 import { Evidence } from "./evidence.js";
+import { ForceClaims, ForceRequest, type ForceResponse } from "./forced.js";
 import { buildStatement, hashBytes, hashHex, Prefix } from "./hash.js";
 import { Checkpoint, type Log } from "./log.js";
 import { type MemberReadRequest, type MemberReadResponse, RecordClaim } from "./member-read.js";
@@ -124,6 +125,11 @@ export class Cosigners {
     );
     const parts = queries.flatMap(({ key }, index) => [encode(Key, key), encode(RecordClaim, getElement(claims, index))]);
     await this.#verifyStatement(member, signature, "member-read", nonce, ...parts);
+  }
+
+  /** Checks that `member` has signed `response` for `request`. */
+  verifyForceResponse(request: ForceRequest, member: number, response: ForceResponse): Promise<void> {
+    return this.#verifyStatement(member, response.signature, "force", encode(ForceRequest, request), encode(ForceClaims, response));
   }
 
   /** Returns the answers of a quorum of distinct members to the query with `nonce`. */

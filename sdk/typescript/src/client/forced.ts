@@ -1,0 +1,188 @@
+// Forces the deletions that the provider does not confirm (journal/forced-deletions.md).
+import { runDetached, type Scope } from "../concurrency/scope.js";
+import { hasCode } from "../errors.js";
+import { generateRandomHex, type Hex, ZERO_HASH } from "../protocol/bytes.js";
+import { getElement } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
+import { Cosigners } from "../protocol/confirmation.js";
+import { ForceRequest, ForceResponse } from "../protocol/forced.js";
+import { FORMAT_2_NONCE_FLAG, MAX_FORCED_SKIP, type Write } from "../protocol/write.js";
+import { signWrite } from "../signer.js";
+import type { Context } from "./context.js";
+import type { OutboxStore } from "./outbox-store.js";
+import { DeletionForcedError, DeletionPendingError, UnknownOutcomeError, type WriteStatus } from "./results.js";
+
+/** How long the provider may take to confirm a deletion before the client forces it. */
+const FORCE_DELAY_MS = 3000;
+const ROUND_TIMEOUT_MS = 1000;
+const RETRY_INTERVAL_MS = 250;
+/** Bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations. */
+const MAX_FINAL_ROUNDS = 4;
+
+interface Enforcement {
+  key: string;
+  operationId: Hex;
+  /** A put of the key supersedes an enforcement that has sent no deletion. */
+  isSuperseded?: boolean;
+  hasSent?: boolean;
+  /** Selects among the configuration in force and the scheduled ones. */
+  failureCount: number;
+  /** The version of `write` stays when it is signed again, so that at most one copy applies. */
+  progress: { logId?: Hex; write?: Write; isAcknowledged?: boolean; isFinished?: boolean };
+}
+
+type IsDecided = (responses: ForceResponse[], quorum: number) => boolean;
+
+function isPending(responses: ForceResponse[], quorum: number): boolean {
+  const holderCount = responses.filter(({ isAcknowledged }) => isAcknowledged).length;
+  return holderCount > 0 && responses.length - holderCount < quorum;
+}
+
+/** Gives late deletions to the aggregators, and keeps them from applying over the client's later puts. */
+export class DeletionForcer {
+  readonly #running = new Set<Enforcement>();
+
+  constructor(
+    private readonly context: Context,
+    private readonly outbox: OutboxStore,
+  ) {}
+
+  /** Returns the result of `ordinary`, an unconditional deletion, and forces that if it is late or fails. */
+  async enforceDeletion(scope: Scope, key: string, operationId: Hex, ordinary: Promise<WriteStatus>): Promise<WriteStatus> {
+    const enforcement: Enforcement = { key, operationId, failureCount: 0, progress: {} };
+    const isAcknowledged = () => enforcement.progress.isAcknowledged;
+    const runLate = async (running: Scope) => {
+      await running.sleep(FORCE_DELAY_MS);
+      await this.#runRounds(running, enforcement, isAcknowledged);
+    };
+    this.#running.add(enforcement);
+    try {
+      const status = await this.context.scope.run((running) => (runDetached(runLate(running)), ordinary));
+      // The forced deletion must not apply after the call, over a later put.
+      if (enforcement.hasSent)
+        await this.#runRounds(scope, enforcement, () => false).catch((cause: unknown) =>
+          Promise.reject(new UnknownOutcomeError(status, cause)),
+        );
+      return status;
+    } catch (error) {
+      if (hasCode(error, "unauthorized") || hasCode(error, "closed")) throw error;
+      await this.#runRounds(scope, enforcement, isAcknowledged, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
+      const { write } = enforcement.progress;
+      if (!enforcement.hasSent || !write) throw error;
+      const status: WriteStatus =
+        error instanceof UnknownOutcomeError
+          ? error.write
+          : { key, version: write.version, state: "pending", valueHash: ZERO_HASH, operationId, receipt: undefined, confirmed: false };
+      const cause = error instanceof UnknownOutcomeError ? error.cause : error;
+      throw isAcknowledged() ? new DeletionForcedError(status, cause) : new UnknownOutcomeError(status, cause);
+    } finally {
+      this.#running.delete(enforcement);
+    }
+  }
+
+  /** Is called when a put of `key` starts. It returns the step that must precede the put's submission. */
+  orderPut(key: string): (scope: Scope) => Promise<void> {
+    const running = [...this.#running].filter((enforcement) => enforcement.key === key);
+    for (const enforcement of running) enforcement.isSuperseded ||= !enforcement.hasSent;
+    return async (scope) => {
+      const followsDeletion = this.outbox.core.queues.get(key)?.pendingWrites.at(-1)?.write.tombstone;
+      if (running.length > 0 ? !running.some(({ hasSent }) => hasSent) : !followsDeletion) return;
+      const isDenied: IsDecided = (responses, quorum) => responses.length >= quorum && !isPending(responses, quorum);
+      const query = { key, version: 0, operationId: "00".repeat(16), deletion: undefined };
+      while (isPending(...(await this.#askMembers(scope, 0, query, isDenied))))
+        await scope.sleep(RETRY_INTERVAL_MS).catch(() => Promise.reject(new DeletionPendingError(key)));
+    };
+  }
+
+  async #runRounds(scope: Scope, enforcement: Enforcement, isDone: () => boolean | undefined, roundCount = Infinity): Promise<void> {
+    const { network } = this.context;
+    const { key, operationId } = enforcement;
+    for (let round = 1; round <= roundCount && !isDone() && !enforcement.progress.isFinished && !enforcement.isSuperseded; round++) {
+      scope.signal.throwIfAborted();
+      network.prefetchStatus();
+      if (enforcement.progress.logId !== network.log.id) enforcement.progress = { logId: network.log.id };
+      const { progress } = enforcement;
+      const deletion = progress.write;
+      enforcement.hasSent ||= !!deletion;
+      const isFinishedAt = (claim: ForceResponse) =>
+        deletion
+          ? claim.version >= deletion.version
+          : claim.version === 0 || claim.isTombstone || claim.hasOperation || claim.writeNonce <= FORMAT_2_NONCE_FLAG;
+      // A signature waits for all members, because the first 2f+1 may be faulty ones and ones from which the provider withholds its log.
+      const isEnforced: IsDecided = (claims, quorum) =>
+        claims.filter((claim) => (deletion && claim.isAcknowledged) || isFinishedAt(claim)).length >= quorum;
+      const version = this.outbox.core.writesById.get(operationId)?.write.version ?? 0;
+      const [responses, quorum] = await this.#askMembers(
+        scope,
+        enforcement.failureCount,
+        { key, version, operationId, deletion },
+        isEnforced,
+      );
+      if (isEnforced(responses, quorum)) {
+        progress.isAcknowledged = true;
+        progress.isFinished = responses.filter(isFinishedAt).length >= quorum;
+      } else if (responses.length < quorum) {
+        enforcement.failureCount++;
+        runDetached(network.checkStatusAfterFailure());
+      } else if (!progress.isAcknowledged) await scope.wait(this.#signDeletion(enforcement, responses, quorum));
+      if (progress.write?.signature === deletion?.signature && !isDone() && !progress.isFinished && round < roundCount)
+        await scope.sleep(RETRY_INTERVAL_MS);
+    }
+  }
+
+  /** Takes each number from the (f+1)th largest claim, which lies between two honest ones. */
+  async #signDeletion({ key, operationId, progress }: Enforcement, responses: ForceResponse[], quorum: number): Promise<void> {
+    const { network, options } = this.context;
+    const selectClaim = (name: "version" | "registrationVersion" | "writeNonce") =>
+      getElement(
+        responses.map((response) => response[name]).sort((left, right) => right - left),
+        quorum >> 1,
+      );
+    const binding = { nonce: selectClaim("writeNonce"), originGeneration: network.log.descriptor.generation };
+    if (!options.signer || selectClaim("version") === 0 || binding.nonce <= FORMAT_2_NONCE_FLAG) return;
+    // It is random, so that nobody can sign its successor ahead.
+    const skip = MAX_FORCED_SKIP / 4 + (parseInt(generateRandomHex(4), 16) % (MAX_FORCED_SKIP / 2));
+    const signed = await signWrite(options.signer, network.log, {
+      key,
+      version: progress.write?.version ?? Math.min(selectClaim("version") + skip, Number.MAX_SAFE_INTEGER),
+      tombstone: true,
+      forced: true,
+      binding,
+      valueHash: ZERO_HASH,
+      registrationVersion: this.outbox.core.isOwner ? 0 : selectClaim("registrationVersion"),
+      operationId,
+      signer: this.outbox.core.signerKey ?? ZERO_HASH,
+    });
+    if (signed.version === (progress.write ?? signed).version) progress.write = signed; // An abandoned round may have signed meanwhile.
+  }
+
+  /** Returns the verified responses that arrive before `isDecided` accepts them or in time, and the quorum. A late member still gets the request. */
+  async #askMembers(
+    scope: Scope,
+    failureCount: number,
+    query: Omit<ForceRequest, "log" | "nonce">,
+    isDecided: IsDecided,
+  ): Promise<[ForceResponse[], number]> {
+    const { network } = this.context;
+    const { log, nodes } = network;
+    const configurations = network.listConfigurations(log.id);
+    const cosigners = new Cosigners(network.genesis.id, log, getElement(configurations, failureCount % configurations.length));
+    const request = { ...query, log: log.id, nonce: generateRandomHex(32) };
+    const responses: ForceResponse[] = [];
+    const askAll = (round: Scope, onDecided: () => void) =>
+      Promise.allSettled(
+        cosigners.group.map(async (member, index) => {
+          const response = decode(ForceResponse, await nodes.callNode(round, member, "/v1/force", encode(ForceRequest, request)));
+          await cosigners.verifyForceResponse(request, index, response);
+          if ((responses.push(response), isDecided(responses, cosigners.quorum))) onDecided();
+        }),
+      );
+    const timeoutMs = nodes.roundTrip.extendTimeout(ROUND_TIMEOUT_MS);
+    await scope.wait(
+      new Promise<unknown>((resolve, reject) => {
+        this.context.scope.run((round) => askAll(round, () => resolve(undefined)), { timeoutMs }).then(resolve, reject);
+      }),
+    );
+    return [[...responses], cosigners.quorum];
+  }
+}

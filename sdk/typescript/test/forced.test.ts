@@ -1,0 +1,43 @@
+// Forced deletions, against real servers and aggregators.
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { DeletionForcedError, DeletionPendingError } from "../src/index.js";
+import { MAX_FORCED_SKIP } from "../src/protocol/write.js";
+import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
+import { Devnet } from "./devnet.js";
+
+const devnet = await Devnet.start();
+after(() => devnet.stop());
+
+test("a deletion applies although the provider refuses all of its client's requests", async (context) => {
+  let isBlocked = false;
+  const transport = interceptRequests((request, forward) =>
+    isBlocked && devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward(),
+  );
+  const [writer, reader] = await Promise.all([
+    openTestClient(context, devnet, { transport, confirmation: "require" }),
+    openTestClient(context, devnet, { confirmation: "require" }),
+  ]);
+  await writer.put("demo/blocked", "stolen");
+  isBlocked = true;
+  await assert.rejects(writer.delete("demo/blocked", { signal: AbortSignal.timeout(5000) }), DeletionForcedError);
+  const deleted = await reader.get("demo/blocked");
+  assert.ok(deleted.value === undefined && deleted.version > MAX_FORCED_SKIP / 4, `version is ${deleted.version}`);
+  isBlocked = false;
+  const { version } = await writer.put("demo/blocked", "new");
+  const item = await reader.get("demo/blocked");
+  assert.deepEqual([item.version, decodeValue(item.value)], [version, "new"]);
+});
+
+test("a censored deletion stops confirmations, and a later put waits for it", async (context) => {
+  const writer = await openTestClient(context, devnet, { confirmation: "require" });
+  await writer.put("demo/censored", "stolen");
+  const fault = devnet.injectFault("censor-write", "--key", "demo/censored", "--duration", "15s");
+  await sleep(1500); // The command prints nothing when the fault starts.
+  await assert.rejects(writer.delete("demo/censored", { signal: AbortSignal.timeout(9000) }), DeletionForcedError);
+  await assert.rejects(writer.put("demo/censored", "early", { signal: AbortSignal.timeout(500) }), DeletionPendingError);
+  await assert.rejects(writer.get("demo/censored", { signal: AbortSignal.timeout(1000) }));
+  await fault;
+  assert.equal((await writer.get("demo/censored")).value, undefined);
+});
