@@ -25,7 +25,7 @@ const (
 func (c *Client) sendReport(request *session.ReportRequest) {
 	result := c.network.shareReport(request)
 	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
-	if result != (session.ReportResult{}) && c.network.status.awaitRecent(c.network.ctx) == nil {
+	if result != (session.ReportResult{}) && !result.IsOverloaded && c.network.status.awaitRecent(c.network.ctx) == nil {
 		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
 	}
 	_ = c.persist() // the next operation repeats a failed commit and reports it
@@ -70,8 +70,12 @@ func (n *Network) callReportRoute(request *session.ReportRequest) session.Report
 	ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
 	defer cancel()
 	var answer protocol.ReportAnswer
-	if member, err := n.getNode(request.Cosigners.Group[request.Member]); err != nil || member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer) != nil {
-		return session.ReportResult{}
+	member, err := n.getNode(request.Cosigners.Group[request.Member])
+	if err == nil {
+		err = member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer)
+	}
+	if err != nil {
+		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}
 	}
 	return request.VerifyAnswer(&answer)
 }

@@ -63,8 +63,7 @@ type aggregator struct {
 	probeKeys     probeKeys
 	peerBudgets   sync.Map // of peerRoute to *rate.Limiter
 
-	// receiptMutex lets one upload at a time wait for mutex, so that uploads cannot delay the other steps.
-	receiptMutex sync.Mutex
+	receiptQueue receiptQueue
 	mutex        sync.Mutex // guards the fields below
 	core         *audit.Core
 	archive      *archive

@@ -33,11 +33,10 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 		holder, err := a.log.FindWrite(request.Key, request.Version)
 		hasOperation = err == nil && holder.Entry.Write.Tombstone && holder.Entry.Write.OperationID == request.OperationID
 	}
-	a.receiptMutex.Lock()
-	defer a.receiptMutex.Unlock()
-	if !a.step(func(core *audit.Core) { response, err = core.Force(request, hasOperation) }) {
-		return nil, errStopped
-	}
+	err = a.receiptQueue.runInSharedStep(a, func(core *audit.Core) (err error) {
+		response, err = core.Force(request, hasOperation)
+		return err
+	})
 	return response, err
 }
 

@@ -2,6 +2,7 @@ package aggregator
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -21,6 +22,7 @@ const (
 // under load is always ahead of that checkpoint. So it keeps each proof until a checkpoint covers it.
 type stateObserver struct {
 	store  *directory.Store
+	last   atomic.Pointer[timedObservation]
 	mutex  sync.Mutex
 	states *simplelru.LRU[string, observedState]
 }
@@ -42,7 +44,7 @@ func newStateObserver(store *directory.Store) *stateObserver {
 
 // observeState returns audit.ErrLookupPending until the checkpoint covers a recent state of key.
 func (o *stateObserver) observeState(key string) (*protocol.Observation, error) {
-	latest, err := o.store.ReadState(key)
+	latest, err := o.readState(key)
 	if err != nil {
 		return nil, err
 	}
@@ -54,6 +56,21 @@ func (o *stateObserver) observeState(key string) (*protocol.Observation, error) 
 		return nil, audit.ErrLookupPending
 	}
 	return o.store.ProveObservation(latest, protocol.Checkpoint{})
+}
+
+// readState is Store.ReadState, but reads the last entry once for all keys, because that decodes its whole batch.
+func (o *stateObserver) readState(key string) (protocol.Observation, error) {
+	if last := o.last.Load(); last != nil && !last.isExpired() {
+		lookup := new(directory.Lookup)
+		if err := o.store.Read(key, lookup); err == nil && lookup.Size == last.Index+1 {
+			return protocol.Observation{Index: last.Index, Entry: last.Entry, Key: key, State: &lookup.Proof}, nil
+		}
+	}
+	latest, err := o.store.ReadState(key)
+	if err == nil {
+		o.last.Store(&timedObservation{latest, time.Now()})
+	}
+	return latest, err
 }
 
 // retainState returns a recent state of the key of latest below checkpointSize, or else latest.

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -43,6 +44,8 @@ func (l writeLookup) getID() writeID { return writeID{protocol.HashKey(l.key), l
 // writeIndex locates old writes. A lookup reads up to 1,024 entries, and the server chooses which ones its
 // receipts need. So one goroutine runs them, outside the core's mutex and with equal shares for the core and the uploads.
 type writeIndex struct {
+	// stalledCheckpointSize is that of a checkpoint for whose successor an upload has waited in vain.
+	stalledCheckpointSize  atomic.Uint64
 	store                  *directory.Store
 	locations              *lru.Cache[writeID, writeLocation]
 	coreQueue, uploadQueue chan writeLookup
@@ -50,7 +53,7 @@ type writeIndex struct {
 
 func newWriteIndex(store *directory.Store) *writeIndex {
 	locations, _ := lru.New[writeID, writeLocation](writeIndexCapacity) // The capacity is positive.
-	return &writeIndex{store, locations, make(chan writeLookup, maxQueuedLookups), make(chan writeLookup)}
+	return &writeIndex{store: store, locations: locations, coreQueue: make(chan writeLookup, maxQueuedLookups), uploadQueue: make(chan writeLookup)}
 }
 
 func (w *writeIndex) runLookups(ctx context.Context) error {
@@ -120,9 +123,14 @@ func (l uploadLog) ObserveState(key string) (*protocol.Observation, error) {
 	if observation, err := l.indexedLog.ObserveState(key); !errors.Is(err, audit.ErrLookupPending) {
 		return observation, err
 	}
-	ctx, cancel := context.WithDeadline(l.aggregator.ctx, l.deadline)
-	defer cancel()
-	l.aggregator.waitForEntry(ctx, l.Size()-1, false)
+	// A server that has stopped sending checkpoints would otherwise make every upload hold its slot until the deadline.
+	if size := l.GetCheckpointSize(); size != l.writes.stalledCheckpointSize.Load() {
+		ctx, cancel := context.WithDeadline(l.aggregator.ctx, l.deadline)
+		defer cancel()
+		if l.aggregator.waitForEntry(ctx, l.Size()-1, false); l.GetCheckpointSize() == size {
+			l.writes.stalledCheckpointSize.Store(size)
+		}
+	}
 	return l.indexedLog.ObserveState(key)
 }
 

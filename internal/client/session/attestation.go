@@ -45,6 +45,8 @@ type Attestation struct {
 	// SignedAt and IsScheduled are not stored. IsNew says that this Core signed the attestation, so they are set.
 	SignedAt           time.Duration
 	IsNew, IsScheduled bool
+	// areReceiptsReported says that there are receipts, and that f+1 aggregators kept each when the attestation was signed.
+	areReceiptsReported bool
 	// isLinking says that the first delivery waits for a LinkQuery.
 	isLinking bool
 	// isSent says that this Core has started a delivery.
@@ -120,8 +122,9 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 	}
 	slices.SortFunc(views, compareSizes)
 	sealed := c.addAttestations(Attestation{
-		Attestation:    protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
-		FirstOperation: s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
+		Attestation:         protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
+		areReceiptsReported: len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
+		FirstOperation:      s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
 	}, views)
 	s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
 	s.UnlinkedViews, s.ReceiptCount, s.Unattested, c.isStateChanged = nil, 0, false, true

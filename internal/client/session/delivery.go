@@ -71,7 +71,7 @@ func (d *Delivery) GetGroup() protocol.AggregatorGroup {
 }
 
 // ReceiveRelayed verifies the acknowledgments that the provider relayed. They cover the attestation only if
-// every view is matched, because the aggregators otherwise need the receipts, and only without an outlier.
+// every view is matched or a report has delivered the receipts, because the aggregators otherwise need those, and only without an outlier.
 func (d *Delivery) ReceiveRelayed(relayed *protocol.RelayedAcknowledgments) {
 	// The relay asks the group in force, which may be a later one than the client's lower bound of the epoch selects.
 	// In the window that starts a configuration's first epoch, the replaced group still acknowledges for the previous one.
@@ -95,7 +95,7 @@ func (d *Delivery) receiveRelayedOfGroup(relayed *protocol.RelayedAcknowledgment
 		if d.log.VerifyRelayedAcknowledgment(d.log.Ledger, group, &d.Attestation.Attestation, response) != nil {
 			continue
 		}
-		if acknowledgment, err := d.admitAcknowledgment(group[response.Member], &response.Acknowledgment); err == nil && !acknowledgment.hasUnmatchedView() {
+		if acknowledgment, err := d.admitAcknowledgment(group[response.Member], &response.Acknowledgment); err == nil && (d.Attestation.areReceiptsReported || !acknowledgment.hasUnmatchedView()) {
 			acknowledgments = append(acknowledgments, acknowledgment)
 		}
 	}

@@ -157,10 +157,19 @@ func (h *harness) finishReport(request *session.ReportRequest, answer *protocol.
 	h.TrustReport(h.now, request)
 }
 
-// answerReport answers each report with statuses until the next one needs a delay, and returns the last.
+// answerReport answers each report with statuses until the next one needs a backoff, and returns the last.
+// Fewer than 2f+1 unmatched statuses mean a busy member, so they go on for the timeouts of all members.
 func (h *harness) answerReport(statuses ...protocol.ViewStatus) (request *session.ReportRequest) {
 	h.t.Helper()
-	for request == nil || len(h.collectRequests().Reports) > 0 {
+	end := h.now
+	if len(statuses) < len(unknownQuorum) && slices.Contains(statuses, protocol.ViewUnknown) {
+		end += 4 * 2800 * time.Millisecond
+	}
+	for request == nil || len(h.collectRequests().Reports) > 0 || h.now < end {
+		if request != nil && len(h.requests.Reports) == 0 {
+			h.advanceClock(10 * time.Millisecond)
+			continue
+		}
 		request = h.takeReport()
 		h.finishReport(request, buildAnswer(request, statuses...))
 	}

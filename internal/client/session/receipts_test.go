@@ -131,7 +131,7 @@ func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
 			}
 			h.advanceClock(200 * time.Millisecond)
 			h.readKey(session.PolicyWait, "second")
-			h.advanceClock(300 * time.Millisecond)
+			h.advanceClock(protocol.ViewQueryDeadline)
 			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(h.answerReport())), test.expectedKeys)
 		})
 	}

@@ -55,10 +55,14 @@ func (r *report) isDelivered() bool {
 		(r.hasHonestMember(r.keeping) && (r.hasHonestMember(r.answered) || r.hasAllMembers(r.answered|r.failed|r.late)))
 }
 
+// isViewLacked reports whether the log of an honest member lacked the view, and 2f+1 have it now.
+func (r *report) isViewLacked() bool {
+	return r.hasHonestMember(r.signed&^r.matched) && r.cosigners.IsQuorum(r.signed)
+}
+
 // isDecided reports whether calls need wait for no further member. One member alone could withhold a confirmation.
 func (r *report) isDecided() bool {
-	lacksView := r.hasHonestMember(r.signed&^r.matched) && r.cosigners.IsQuorum(r.signed)
-	return r.isConfirmed() || r.isUnneeded() || lacksView || r.hasHonestMember(r.conflicting) ||
+	return r.isConfirmed() || r.isUnneeded() || r.isViewLacked() || r.hasHonestMember(r.conflicting) ||
 		r.hasHonestMember(r.answered|r.late) || r.hasAllMembers(r.answered|r.failed|r.late)
 }
 
@@ -85,6 +89,9 @@ type ReportRequest struct {
 
 // ReportResult is the verified content of an answer. The zero value stands for a failed request.
 type ReportResult struct {
+	// IsOverloaded is set by the driver if the member has refused the request with protocol.CodeOverloaded.
+	IsOverloaded bool
+
 	reportTally
 	hasEvidence bool
 }

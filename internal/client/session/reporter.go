@@ -12,20 +12,24 @@ import (
 const (
 	// After reportTimeout and receiptUploadTime for each receipt, an attempt is late, and the next member is asked. Its answer still counts.
 	// The timeout does not depend on measured round trips, which the provider can inflate.
-	reportTimeout     = 1500 * time.Millisecond
+	reportTimeout = 1500 * time.Millisecond
+	// requiredReportTimeout replaces it under PolicyRequire, whose reports start without Limits.ReportDelay. In a burst of reports, leaving a slow member costs a handshake.
+	requiredReportTimeout = 2750 * time.Millisecond
+	// An overloaded member gets the report again after one to two busyDelay, while that timeout lasts.
+	busyDelay         = 400 * time.Millisecond
 	receiptUploadTime = 25 * time.Millisecond
 	// Once every member has failed, the delay between attempts doubles from firstRepeatDelay, at most maxReportDoublings times.
 	firstRepeatDelay   = 500 * time.Millisecond
 	maxReportDoublings = 3
 	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
 	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
-	// readPauseDelay is the time without an acknowledged report after which reads under PolicyRequire pause.
+	// readPauseDelay is the time without an acknowledged report, or of a call without a confirmation, after which reads under PolicyRequire pause.
 	readPauseDelay = time.Second
 )
 
-// ErrReadsPaused refuses a read under PolicyRequire while the aggregators have not acknowledged the report of an earlier view.
-// The driver starts the read again after Effects.MayResumeReads.
-var ErrReadsPaused = fmt.Errorf("%w, and the aggregators have not acknowledged the report of an earlier response", clienterror.ErrUnconfirmed)
+// ErrReadsPaused refuses a read under PolicyRequire while an earlier view has no acknowledged report, or keeps a call waiting.
+// The driver starts the read again after Effects.MayResumeReads or FinishedCalls.
+var ErrReadsPaused = fmt.Errorf("%w, and reads pause because an earlier response is not confirmed", clienterror.ErrUnconfirmed)
 
 // reportAttempt is the requests that are sent to one member together.
 type reportAttempt struct {
@@ -33,6 +37,8 @@ type reportAttempt struct {
 	reports      []*report
 	pendingCount int
 	lateAt       time.Duration
+	// isBusy says that the member is overloaded, or that its peers are and lack the view.
+	isBusy bool
 }
 
 // reporter sends the open reports to one member at a time, and keeps to a member that serves them.
@@ -43,6 +49,8 @@ type reporter struct {
 	attempt *reportAttempt
 	// member is the next one to ask, modulo the size of the group. It is 0 before the first report.
 	member int
+	// stayUntil, unless it is 0, is the lateAt of the attempt that found member busy.
+	stayUntil time.Duration
 	// failureCount counts the consecutive attempts that have left a report open. repeatAt is the end of their backoff.
 	failureCount int
 	repeatAt     time.Duration
@@ -82,7 +90,9 @@ func (c *Core) openReports(now time.Duration, view *pendingView) {
 		offered.report, offered.isReported = view.reports[len(view.reports)-1], false
 		offered.report.message.Receipts = append(offered.report.message.Receipts, offered.encoded)
 	}
-	r.reports, r.repeatAt = append(r.reports, view.reports...), 0
+	if r.reports = append(r.reports, view.reports...); r.stayUntil == 0 {
+		r.repeatAt = 0
+	}
 }
 
 // getReportTime returns when advanceReports has work next.
@@ -146,7 +156,10 @@ func (c *Core) startAttempt(now time.Duration) {
 	if first.hasAllMembers(first.round) {
 		first.round = 0
 	}
-	for first.round&(1<<(r.member%len(group))) != 0 {
+	if r.stayUntil != 0 && now >= r.stayUntil {
+		r.member, r.stayUntil = r.member+1, 0
+	}
+	for r.stayUntil == 0 && first.round&(1<<(r.member%len(group))) != 0 {
 		r.member++
 	}
 	attempt := &reportAttempt{member: r.member % len(group)}
@@ -171,16 +184,27 @@ func (c *Core) startAttempt(now time.Duration) {
 	if r.failureCount >= len(group) && c.state.Violation == "" {
 		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: first.message.View.TreeHead})
 	}
-	attempt.lateAt, r.attempt = now+reportTimeout+time.Duration(receiptCount)*receiptUploadTime, attempt
+	timeout := requiredReportTimeout
+	if slices.ContainsFunc(attempt.reports, func(sent *report) bool { return !sent.isRequired }) {
+		timeout = reportTimeout
+	}
+	attempt.lateAt, r.attempt = now+timeout+time.Duration(receiptCount)*receiptUploadTime, attempt
+	if r.stayUntil != 0 {
+		attempt.lateAt = min(attempt.lateAt, r.stayUntil)
+	}
 }
 
 // endAttempt selects the next member if the attempt has left a report open. A call that waits for the first answers waits for no backoff.
 func (c *Core) endAttempt(now time.Duration) {
 	r, attempt := &c.reporter, c.reporter.attempt
-	r.attempt = nil
+	r.attempt, r.stayUntil = nil, 0
 	hasFailed := func(sent *report) bool { return sent.isOpen() || (sent.view == nil && !sent.isDelivered()) }
 	if !slices.ContainsFunc(attempt.reports, hasFailed) {
 		r.failureCount = 0
+		return
+	}
+	if repeatAt := now + busyDelay + c.drawDuration(busyDelay); attempt.isBusy && repeatAt+busyDelay < attempt.lateAt && !c.isClosed {
+		r.repeatAt, r.stayUntil = repeatAt, attempt.lateAt
 		return
 	}
 	r.member, r.failureCount = r.member+1, r.failureCount+1
@@ -200,14 +224,16 @@ func (c *Core) removeClosedReports() {
 		c.getEffects().MayResumeReads = true
 	}
 	if len(r.reports) == 0 && !slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return view.step != stepConfirmed && view.awaitsReport() }) {
-		r.failureCount = 0
+		r.failureCount, r.stayUntil = 0, 0
 	}
 }
 
 // areReadsPaused keeps a provider that confirms nothing from turning every read into load on the aggregators.
 func (c *Core) areReadsPaused(now time.Duration) bool {
-	return now-c.reporter.waitingSince > readPauseDelay &&
-		slices.ContainsFunc(c.reporter.reports, func(open *report) bool { return open.isOpen() && !open.hasHonestMember(open.signed) })
+	isUnacknowledged := func(open *report) bool { return open.isOpen() && !open.hasHonestMember(open.signed) }
+	// The retries of such a call notice when confirmations are back.
+	isOverdue := func(call *Call) bool { return call.isRetrying() && now-call.startedAt > readPauseDelay }
+	return (now-c.reporter.waitingSince > readPauseDelay && slices.ContainsFunc(c.reporter.reports, isUnacknowledged)) || slices.ContainsFunc(c.calls, isOverdue)
 }
 
 // FinishReport ends request. The driver then calls TrustReport.
@@ -224,6 +250,7 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	if result.hasEvidence && request.Message.Log == c.log.ID {
 		c.RecordViolation("an aggregator holds valid evidence against it")
 	}
+	request.attempt.isBusy = request.attempt.isBusy || result.IsOverloaded || (result.signed != result.matched && !result.hasEvidence && !sent.isDelivered())
 	c.markReported(sent)
 	if request.attempt.pendingCount--; r.attempt == request.attempt && r.attempt.pendingCount == 0 {
 		c.endAttempt(now)

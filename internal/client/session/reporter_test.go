@@ -3,6 +3,7 @@ package session_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,9 +60,9 @@ func TestReportGoesToAnotherMemberUnlessTheAnswerSuffices(t *testing.T) {
 			}
 			h.finishReport(request, answer)
 			expectEqual(t, "outcome", describeOutcome(call), test.outcome)
-			if expectEqual(t, "report is repeated", len(h.collectRequests().Reports) > 0, test.isRepeated); test.isRepeated {
-				expectEqual(t, "next member", h.takeReport().Member, (request.Member+1)%4)
-			}
+			h.advanceClock(2800 * time.Millisecond)
+			isNext := func(repeat *session.ReportRequest) bool { return repeat.Member == (request.Member+1)%4 }
+			expectEqual(t, "the next member is asked", slices.ContainsFunc(h.requests.Reports, isNext), test.isRepeated)
 		})
 	}
 }
@@ -89,6 +90,23 @@ func TestReportIsRepeatedWithJitteredBackoffUntilItIsSigned(t *testing.T) {
 	expectEqual(t, "requests after the signatures", len(h.requests.Reports), 0)
 }
 
+func TestOverloadedMemberIsLeftOnlyAtTheTimeout(t *testing.T) {
+	for policy, timeout := range map[session.Policy]time.Duration{session.PolicyRequire: 2800 * time.Millisecond, session.PolicyWait: 1550 * time.Millisecond} {
+		h := newHarness(t, manualConfig)
+		h.readKey(policy, "key")
+		request, refusalCount := h.takeReport(), 0
+		for first := request.Member; request.Member == first; request = h.takeReport() {
+			h.FinishReport(h.now, request, session.ReportResult{IsOverloaded: true})
+			for refusalCount++; len(h.collectRequests().Reports) == 0; {
+				h.advanceClock(10 * time.Millisecond)
+			}
+		}
+		if h.now > timeout || refusalCount < 2 || refusalCount > 7 {
+			t.Errorf("under %s the member is left after %s and %d refusals; expected at most %s, and 2 to 7", policy, h.now, refusalCount, timeout)
+		}
+	}
+}
+
 func TestLateAnswerCountsAndLinkedViewsShareAReport(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	first, slow := h.readKey(session.PolicyWait, "first"), h.takeReport()
@@ -112,6 +130,7 @@ func TestReceiptsThatNobodyKeepsNeedAQuorumAndStayForTheAttestation(t *testing.T
 		request := h.takeReport()
 		checked := request.Cosigners.AcknowledgeReport(&request.Message, member, protocol.ViewUnknown, false, getAggregatorKey(member))
 		h.finishReport(request, &protocol.ReportAnswer{Acknowledgments: acknowledgments{checked}})
+		h.advanceClock(time.Second)
 	}
 	expectEqual(t, "further requests", len(h.collectRequests().Reports), 0)
 	expectEqual(t, "attested receipts", len(h.sealSession()[0].Attestation.Receipts), 1)
@@ -133,6 +152,28 @@ func TestOnlyRequiredReadsPauseWhileAReportIsUnacknowledged(t *testing.T) {
 	h.finishReport(request, buildAnswer(request, unknownQuorum[:2]...))
 	expectEqual(t, "MayResumeReads", h.TakeEffects().MayResumeReads, true)
 	expectError(t, startCall(session.PolicyRequire, false), nil)
+}
+
+func TestReadsPauseWhileAnEarlierCallWaitsForItsConfirmation(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	call := h.startRetryingRead(nil, unknownQuorum...)
+	h.advanceClock(1100 * time.Millisecond)
+	_, err := h.StartCall(h.now, session.PolicyRequire, false)
+	expectError(t, err, session.ErrReadsPaused)
+	h.StopRetries(call)
+	_, err = h.StartCall(h.now, session.PolicyRequire, false)
+	expectError(t, err, nil)
+}
+
+func TestRelayCoversAnUnmatchedViewOnlyIfItsReceiptsAreReported(t *testing.T) {
+	for _, statuses := range [][]protocol.ViewStatus{nil, unknownQuorum} {
+		h := newHarness(t, manualConfig)
+		h.readKey(session.PolicyWait, "key")
+		h.answerReport(statuses...)
+		delivery := h.sealSession()[0]
+		h.relayAcknowledgments(delivery, protocol.ViewUnknown, 0, 1, 1, 1)
+		expectEqual(t, "covered", delivery.IsCovered, statuses != nil)
+	}
 }
 
 func TestClosingClientSendsAnOpenReportToEveryMember(t *testing.T) {

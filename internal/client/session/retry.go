@@ -39,6 +39,7 @@ func (c *Core) getRetryTime() time.Duration {
 
 // startDueRetries asks the provider again for each ended view that a call waits for. To limit the load of an
 // outage, only retries 2, 4, 8 and so on also ask the aggregators, and none asks the validators.
+// Retry 2 does not if they lack the view: during a withheld log it would add about a third to the reports.
 func (c *Core) startDueRetries(now time.Duration) {
 	for _, call := range c.calls {
 		view := call.view
@@ -48,7 +49,8 @@ func (c *Core) startDueRetries(now time.Duration) {
 		view.retryCount++
 		view.retryAt = now + firstRepeatDelay<<min(view.retryCount, maxRetryDoublings)
 		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: view.checkpoint.TreeHead})
-		if view.retryCount > 1 && bits.OnesCount(view.retryCount) == 1 && !view.hasOpenReport() {
+		isLacked := slices.ContainsFunc(view.reports, (*report).isViewLacked)
+		if view.retryCount > 1 && (view.retryCount > 2 || !isLacked) && bits.OnesCount(view.retryCount) == 1 && !view.hasOpenReport() {
 			view.reportAt = now
 		}
 	}

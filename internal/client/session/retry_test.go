@@ -27,7 +27,7 @@ func TestRetriesBackOffAndEndWithTheirCall(t *testing.T) {
 			h.answerReport(unknownQuorum...)
 		}
 	}
-	expectEqual(t, "view queries in 10 s", viewQueryCount, 2)
+	expectEqual(t, "reports in 10 s", viewQueryCount, 1)
 	expectEqual(t, "provider queries in 10 s", len(h.requests.ConfirmationQueries), 6)
 	expectEqual(t, "status is queried", h.requests.QueryStatus, false)
 	h.StopRetries(call)

@@ -30,7 +30,7 @@ test("retries back off, spare the validators and end with their call", (context)
     await assert.rejects(call, { reason: "unconfirmed" });
     await sleep(60_000);
     const countRequests = (route: string) => routes.filter((other) => other === `/v1/${route}`).length;
-    assert.deepEqual(["confirmation", "report", "log-status"].map(countRequests), [6, 2, 0]);
+    assert.deepEqual(["confirmation", "report", "log-status"].map(countRequests), [6, 1, 0]);
   }));
 
 test("reads and writes outlast a suspension of cosigning", async (context) => {

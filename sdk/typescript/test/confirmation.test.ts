@@ -249,7 +249,7 @@ test("under no policy does a session return a value from a log whose status is b
     [{ ...NO_AGGREGATORS, "log-status": proveStatus({ unverified: true }) }, { reason: "unverified" }],
     [
       { ...NO_AGGREGATORS, "log-status": failRequest },
-      { reason: "unconfirmed", message: /neither the aggregators nor the validators|have not acknowledged the report/ },
+      { reason: "unconfirmed", message: /neither the aggregators nor the validators|reads pause/ },
     ],
   ];
   const checkCase = async ([handlers, expected]: [Handlers, object], options: Partial<ClientOptions>) => {

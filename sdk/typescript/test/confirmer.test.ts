@@ -58,21 +58,35 @@ test("a report goes to one member after another, with jittered backoff, until it
     await stop();
   }));
 
-for (const [name, answer, requestCount] of [
+for (const [name, answer, memberCount] of [
   ["the signatures of a quorum", encodeUnsignedAnswer("unknown", 0, 1, 2), 1],
   ["the signatures of f + 1 members", encodeUnsignedAnswer("unknown", 0, 1), 2],
   ["matches without a confirmation", encodeUnsignedAnswer("matched", 0, 1, 2), 2],
   ["one repeated signature", encodeUnsignedAnswer("conflicting", 0, 0, 0), 4],
 ] as const) {
-  test(`a report whose answers have ${name} goes to ${requestCount} of the members`, (context) =>
+  test(`a report whose answers have ${name} goes to ${memberCount} of the members`, (context) =>
     runInVirtualTime(context, async () => {
       const { confirmer, requests, stop } = assembleReporter(context, () => Promise.resolve(answer));
       confirmer.addView(awaitedView, []);
-      await sleep(200);
-      assert.equal(requests.length, requestCount);
+      await sleep(6500);
+      assert.equal(new Set(requests.map(({ host }) => host)).size, memberCount);
       await stop();
     }));
 }
+
+test("an overloaded member is left only at the timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    const requests: [string, number][] = [];
+    const { confirmer, network } = assembleClient(
+      ({ url }) => (requests.push([url, Date.now()]), Promise.resolve({ status: 429, body: [] })),
+    );
+    confirmer.addView({ ...awaitedView, isRequired: true }, []);
+    await sleep(2800);
+    const refusalCount = requests.findIndex(([url]) => url !== getElement(requests, 0)[0]);
+    assert.ok(refusalCount >= 3 && refusalCount <= 7, JSON.stringify(requests));
+    network.scope.cancel(new Error("the test has ended"));
+    await sleep(10);
+  }));
 
 test("reads pause while a member is silent, whatever the round trip, and a closing client asks every member", (context) =>
   runInVirtualTime(context, async () => {

@@ -153,7 +153,7 @@ export class Attester {
     const probes = new Map<Endpoint[] | false, Delivery>();
     const starters = due.map((sealed) => {
       const { log, client, signature } = sealed.attestation;
-      const delivery = new Delivery(this.context, scope, sealed, isScheduled, earlier.includes(sealed));
+      const delivery = new Delivery(this.context, scope, sealed, isScheduled, earlier.includes(sealed), this.confirmer.isReported);
       const group =
         this.#matchedKeys.has(MATCHED_PREFIX + signature) && log === network.log.id && selectGroup(network.configuration, client);
       if (group) probes.set(group, delivery);

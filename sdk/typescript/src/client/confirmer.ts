@@ -111,6 +111,10 @@ export class Confirmer {
     return this.listViews().reduce((count, { receipts }) => count + receipts.length, 0) < MAX_KEPT_RECEIPTS;
   }
 
+  /** Reports whether f + 1 aggregators keep the receipt with the key `storeKey`. */
+  readonly isReported = (storeKey: string): boolean =>
+    this.#views.some(({ receipts }) => receipts.some((receipt) => receipt.storeKey === storeKey && receipt.isDelivered));
+
   /** Reports whether `head` is among the latest that this client has seen confirmed. */
   isConfirmed({ size, root }: TreeHead): boolean {
     return this.#confirmedSizes.get(root) === size;
@@ -151,9 +155,20 @@ export class Confirmer {
 
   /**
    * Asks the provider again for an ended view until it is confirmed, nobody would cosign it, or `scope` ends.
-   * To limit the load of an outage, only retries 2, 4, 8 and so on also ask the aggregators, and none asks the validators.
+   * To limit the load of an outage, only retries 2, 4, 8 and so on also ask the aggregators (2 not if they lack the view), and none asks the validators.
    */
   async retryView(scope: Scope, view: PendingView): Promise<void> {
+    const retry = { startedAt: performance.now() };
+    this.reporter.retries.add(retry);
+    try {
+      await this.#retryView(scope, view);
+    } finally {
+      this.reporter.retries.delete(retry);
+      this.reporter.changes.notifyAll();
+    }
+  }
+
+  async #retryView(scope: Scope, view: PendingView): Promise<void> {
     const { network, state } = this.context;
     for (let count = 1; view.step !== "confirmed"; count++) {
       const { session } = await scope.wait(state.load());
@@ -163,7 +178,7 @@ export class Confirmer {
       if (await isFulfilled(scope.run((delay) => this.changes.waitUntil(delay, isConfirmed), { timeoutMs }))) return;
       scope.signal.throwIfAborted();
       if (await scope.wait(queryProvider(network, view.checkpoint))) this.confirmViews(view.checkpoint);
-      else if (count > 1 && !(count & (count - 1)) && !hasOpenReport(view)) this.#openReports(view);
+      else if (count > (view.reports?.[0]?.isViewLacked ? 2 : 1) && !(count & (count - 1)) && !hasOpenReport(view)) this.#openReports(view);
       // A later view may have replaced it.
       if (this.isConfirmed(view.checkpoint)) this.#endView(view, "confirmed");
     }

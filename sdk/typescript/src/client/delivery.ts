@@ -68,6 +68,8 @@ export class Delivery {
     private readonly isScheduled = false,
     /** The same request has signed a later attestation, so it cannot succeed through the ledger. */
     private readonly precedesNew = false,
+    /** Reports whether f + 1 aggregators keep the receipt with a key of the store. */
+    private readonly isReported: (storeKey: string) => boolean = () => false,
   ) {
     this.#attestation = sealed.attestation;
   }
@@ -109,7 +111,7 @@ export class Delivery {
       .then((relayed) => relayed ?? retryIfReconfigured(() => this.#collectFromConfigurations())));
   }
 
-  /** Counts only the acknowledgments that match every view, because the aggregators otherwise need the receipts. */
+  /** Counts only the acknowledgments that match every view, unless a report has delivered the receipts, which the aggregators otherwise need. */
   async #collectFromRelay(): Promise<Acknowledgment[] | undefined> {
     const { network } = this.context;
     const { ledger } = network.genesis;
@@ -136,9 +138,18 @@ export class Delivery {
     const group = selectGroup(configuration, this.#attestation.client);
     const knownSequence = network.configuration.sequence;
     const valid = new Map<Endpoint, Acknowledgment>();
+    const areReceiptsReported = async () => {
+      const keys = await this.scope.wait(listReceiptKeys(this.context.state.store, this.sealed.receipts));
+      return keys.length > 0 && keys.every(this.isReported);
+    };
     for (const { member, acknowledgment } of decode(RelayedAcknowledgments, response)) {
       const aggregator = group[member];
-      if (!aggregator || !areAllMatched(acknowledgment) || acknowledgment.configurationSequence > knownSequence) continue;
+      if (
+        !aggregator ||
+        !(areAllMatched(acknowledgment) || (await areReceiptsReported())) ||
+        acknowledgment.configurationSequence > knownSequence
+      )
+        continue;
       if (await isFulfilled(verifyAcknowledgment(aggregator.publicKey, this.#attestation, acknowledgment, id)))
         valid.set(aggregator, acknowledgment);
     }

@@ -129,7 +129,7 @@ export class Exchanger {
       .waitUntil(scope, () => !reporter.areReadsPaused)
       .catch((error: unknown) => {
         if (!hasCode(error, "unavailable")) throw error;
-        throw new UnconfirmedError("unconfirmed", "the aggregators have not acknowledged the report of an earlier response", {
+        throw new UnconfirmedError("unconfirmed", "reads pause because an earlier response is not confirmed", {
           cause: error,
         });
       });

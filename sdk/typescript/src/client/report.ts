@@ -58,10 +58,19 @@ export class Report {
     );
   }
 
+  /** Whether the log of an honest member lacked the view, and 2f + 1 have it now. */
+  get isViewLacked(): boolean {
+    return this.hasHonestMember(this.unmatched) && this.hasQuorum;
+  }
+
   /** Whether calls need wait for no further member. One member alone could withhold a confirmation. */
   get isDecided(): boolean {
-    const lacksView = this.hasHonestMember(this.unmatched) && this.hasQuorum;
-    return this.isConfirmed || lacksView || this.#hasAskedAll || [this.conflicting, this.awaited].some((set) => this.hasHonestMember(set));
+    return (
+      this.isConfirmed ||
+      this.isViewLacked ||
+      this.#hasAskedAll ||
+      [this.conflicting, this.awaited].some((set) => this.hasHonestMember(set))
+    );
   }
 
   /** Whether the report goes to another member. Members that cannot reach each other return only their own cosignatures. */

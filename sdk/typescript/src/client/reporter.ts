@@ -2,12 +2,17 @@ import { Condition } from "../concurrency/condition.js";
 import { runDetached } from "../concurrency/scope.js";
 import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
 import { getElement, isFulfilled } from "../protocol/check.js";
+import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
 import type { Network } from "./network.js";
 import type { Report } from "./report.js";
 
 /** After these, an attempt is late, and the next member is asked. They do not depend on measured round trips, which the provider can inflate. */
 const ATTEMPT_TIMEOUT_MS = 1500;
 const UPLOAD_MS_PER_RECEIPT = 25;
+/** Replaces the timeout under "require", whose reports start without a delay. In a burst of reports, leaving a slow member costs a handshake. */
+const REQUIRED_ATTEMPT_TIMEOUT_MS = 2750;
+/** An overloaded member gets the report again after one to two such delays, while the timeout lasts. */
+const BUSY_DELAY_MS = 400;
 /** Only releases a request. */
 const REQUEST_TIMEOUT_MS = 10_000;
 /** Once every member has failed, the delay between attempts doubles between these. */
@@ -15,7 +20,7 @@ const FIRST_REPEAT_DELAY_MS = 500;
 const MAX_REPEAT_DELAY_MS = 4000;
 /** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
 const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
-/** The time without an acknowledged report after which reads under "require" pause. */
+/** The time without an acknowledged report, or of a call's retries, after which reads under "require" pause. */
 const READ_PAUSE_DELAY_MS = 1000;
 
 /** What a {@link Reporter} tells its owner. */
@@ -29,6 +34,8 @@ export interface ReportListener {
 export class Reporter {
   /** Is notified when a report changes. */
   readonly changes = new Condition();
+  /** The calls that wait for a confirmation after their steps. They notice when confirmations are back. */
+  readonly retries = new Set<{ startedAt: number }>();
   /** In the order of their next attempts. */
   #reports: Report[] = [];
   /** The reports of the attempt that is in flight and not late. */
@@ -36,6 +43,8 @@ export class Reporter {
   /** The next member to ask, as an index in the client's order of the group. */
   #rank = 0;
   #failureCount = 0;
+  /** Unless it is 0, the timeout of the attempt that found the member busy. */
+  #stayUntil = 0;
   /** When the first of the reports was opened, or the latest one acknowledged. */
   #waitingSince = 0;
   #isClosing = false;
@@ -55,20 +64,24 @@ export class Reporter {
   /** Keeps a provider that confirms nothing from turning every read into load on the aggregators. */
   get areReadsPaused(): boolean {
     const isUnacknowledged = (report: Report) => report.isOpen && !report.hasEvidence && !report.hasHonestMember(report.signed);
-    return performance.now() - this.#waitingSince > READ_PAUSE_DELAY_MS && this.#reports.some(isUnacknowledged);
+    const isOverdue = (time: number) => performance.now() - time > READ_PAUSE_DELAY_MS;
+    return (
+      (isOverdue(this.#waitingSince) && this.#reports.some(isUnacknowledged)) ||
+      [...this.retries].some(({ startedAt }) => isOverdue(startedAt))
+    );
   }
 
   /** Sends `reports` as soon as no attempt is in flight. */
   addReports(reports: Report[]): void {
-    if (this.#reports.length === 0) [this.#waitingSince, this.#failureCount] = [performance.now(), 0];
+    if (this.#reports.length === 0) [this.#waitingSince, this.#failureCount, this.#stayUntil] = [performance.now(), 0, 0];
     this.#reports.push(...reports);
     // Views that are due together share the attempt.
-    queueMicrotask(() => this.#startAttempt());
+    if (!this.#stayUntil) queueMicrotask(() => this.#startAttempt());
   }
 
   /** Sends each open report to every member from now on, because the client cannot repeat it. */
   startClosing(): void {
-    [this.#isClosing, this.#attempt] = [true, undefined];
+    [this.#isClosing, this.#attempt, this.#stayUntil] = [true, undefined, 0];
     this.#startAttempt();
   }
 
@@ -85,7 +98,7 @@ export class Reporter {
     if (!first) return;
     const order = network.nodes.orderEndpoints(group).map((endpoint) => group.indexOf(endpoint));
     if (first.round.size === group.length) first.round.clear();
-    while (first.round.has(getElement(order, this.#rank % group.length))) this.#rank++;
+    while (!this.#stayUntil && first.round.has(getElement(order, this.#rank % group.length))) this.#rank++;
     const member = getElement(order, this.#rank % group.length);
     const receiptLimit = this.#failureCount > 0 ? MAX_UPLOADED_RECEIPTS : MAX_ATTEMPT_RECEIPTS;
     let receiptCount = 0;
@@ -98,12 +111,14 @@ export class Reporter {
       for (const report of attempt) if (!report.finished.has(member)) [report.awaited, report.finished].forEach((set) => set.add(member));
       this.#endAttempt(attempt);
     };
-    this.#setTimer(markLate, ATTEMPT_TIMEOUT_MS + receiptCount * UPLOAD_MS_PER_RECEIPT);
+    const timeoutMs = attempt.every(({ isRequired }) => isRequired) ? REQUIRED_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
+    const lateAt = Math.min(performance.now() + timeoutMs + receiptCount * UPLOAD_MS_PER_RECEIPT, this.#stayUntil || Infinity);
+    this.#setTimer(markLate, lateAt - performance.now());
     const requests = attempt.flatMap((report) => {
       report.round.add(member);
       return (this.#isClosing ? order : [member]).map((target) => this.#sendReport(report, target, target === member));
     });
-    runDetached(Promise.all(requests).then(() => this.#endAttempt(attempt)));
+    runDetached(Promise.all(requests).then((areBusy) => this.#endAttempt(attempt, areBusy.includes(true) ? lateAt : 0)));
   }
 
   #setTimer(callback: () => void, delayMs: number): void {
@@ -113,7 +128,8 @@ export class Reporter {
     }, delayMs);
   }
 
-  async #sendReport(report: Report, member: number, needsForwarding: boolean): Promise<void> {
+  /** Reports whether the member is overloaded, or its peers are and lack the view. */
+  async #sendReport(report: Report, member: number, needsForwarding: boolean): Promise<boolean> {
     const { nodes, scope } = this.network;
     const endpoint = getElement(report.cosigners.group, member);
     const response = scope.run((limited) => nodes.callNode(limited, endpoint, "/v1/report", report.encodeRequest(needsForwarding)), {
@@ -124,22 +140,26 @@ export class Reporter {
     if (isAnswered && report.hasHonestMember(report.signed)) this.#waitingSince = performance.now();
     if (isAnswered) this.listener.onAnswer(report);
     this.changes.notifyAll();
+    const isOverloaded = (await response.then(() => 0, getHttpStatus)) === OVERLOADED_STATUS;
+    return isOverloaded || (isAnswered && report.unmatched.size > 0 && !report.hasEvidence && !report.isDelivered);
   }
 
-  /** Selects the next member if `attempt` has left a report open. A call that waits for the first answers waits for no backoff. */
-  #endAttempt(attempt: Report[]): void {
+  /** Selects the next member if `attempt` has left a report open, unless a busy one has time until `busyUntil`. A call that waits for the first answers waits for no backoff. */
+  #endAttempt(attempt: Report[], busyUntil = 0): void {
     if (this.#attempt !== attempt) return;
     const hasFailed = attempt.some((report) => report.isOpen || !report.isDelivered);
-    this.#failureCount = hasFailed ? this.#failureCount + 1 : 0;
-    this.#rank += Number(hasFailed);
+    const busyDelayMs = BUSY_DELAY_MS * (1 + Math.random());
+    const stays = hasFailed && !this.#isClosing && performance.now() + busyDelayMs + BUSY_DELAY_MS < busyUntil;
+    this.#stayUntil = stays ? busyUntil : 0;
+    if (!stays) [this.#failureCount, this.#rank] = hasFailed ? [this.#failureCount + 1, this.#rank + 1] : [0, this.#rank];
     const doublingCount = this.#failureCount - getElement(attempt, 0).cosigners.group.length;
     const isCallWaiting = this.#reports.some((report) => report.isOpen && report.isAwaited && !report.isDecided);
     const delayMs = Math.min(FIRST_REPEAT_DELAY_MS * 2 ** Math.max(doublingCount, 0), MAX_REPEAT_DELAY_MS);
-    const needsBackoff = hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing);
+    const needsBackoff = stays || (hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing));
     clearTimeout(this.#timer);
     this.#attempt = undefined;
     if (this.network.scope.signal.aborted) return;
-    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), (delayMs * (1 + Math.random())) / 2);
+    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), stays ? busyDelayMs : (delayMs * (1 + Math.random())) / 2);
     this.changes.notifyAll();
     this.listener.onAttemptEnd(attempt, doublingCount >= 0);
     if (!needsBackoff) this.#startAttempt();
