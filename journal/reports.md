@@ -37,12 +37,36 @@ The cost: with two members paused, a session's first call under `wait` takes up 
 Under `require`, reads pause while a report has had no f + 1 signatures for 1 s. A client that can reach no aggregator would then never read again, although the provider has recovered:
 only a later response could confirm the view, and reads are paused. So each repeat after the first round also asks the provider for that view's confirmation.
 
+## Measurements
+
+One machine, with other work on it. Four aggregators share one core, and seven validators another. 2,025 sessions without UDP make 1,200 operations a second under `require`, and the fault lasts 16 s.
+Handshakes are those on aggregators and validators during the fault and the next 10 s, for the about 3,105 sessions of that time. Each row adds to the one above. One run each, unless there are several figures.
+
+| Withheld log | Handshakes per session |
+| --- | --- |
+| One report through one member | 3.55, 3.39 |
+| Reads also pause while a call waits in vain; a relay covers a view whose receipts are reported | 3.38, 2.75, 3.10 |
+| Uploads share steps of the core, and do not wait for a checkpoint that has stopped coming | 2.63 |
+| The client stays with a busy member; 2.75 s under `require`; the last entry is cached | 4.15, disturbed by other tests. 80% of the requests got 429, because uploads that waited for the core held all slots |
+| Receipts that contradict nothing are not kept while 256 uploads wait; the nodes' new admission rule | 2.13 |
+| Retry 2 does not ask members that lack the view | 1.60, 1.78 |
+
+Withheld confirmations cost 1.01 handshakes per session with the first row, and no goodput.
+
+With the log, the confirmations and every relay withheld, 100 victims were cheated at one instant and killed 5 s later. All 100 convicted in each run.
+The slowest conviction was final after 17.0 s with the first row, and after 9.6 s in both runs with the last. Through a 6-block fork, 25 of 25 convicted within 13.5 s.
+Those runs still had 3.8 to 4.1 handshakes per session, half of them on the validators, to which a status check goes if the provider and the aggregators do not answer it in time.
+
+The aggregators' core stays full during a withheld log, because each member examines every report. Handshakes take a third of it, and the selection of keys for probes a sixth.
+
 ## Wrong guesses
 
 - An attempt after a failure takes at most 64 receipts, oldest first. A report that every member refused then starved the ones behind it, and a call with 128 receipts waited until its deadline.
   Moving attempted reports to the back fixed that, and made two reports alternate so that each saw only two of the four members. Each report now remembers which members it has asked.
 - The first handler held one of 8,192 slots for the whole report, including its wait for the replay and the peers. Cheap reports could have kept a victim out, as view queries once did. Only the comparison of receipts holds a slot.
 - The comparison waited up to 500 ms for a checkpoint, for each receipt. With the receipts ahead of the view, a provider that withholds checkpoints could have delayed a report by 32 s. The wait is now once for each upload.
+- One request per report looked sufficient. But the first burst made members late, each late client dialed the next one, and the handshakes kept them late: nearly four connections per session, as before.
+- The mutants of these rules survived the existing workloads, whose victims soon attest and rarely ask the faulty member first. The workload `reports` fixes both, and catches each within four seeds.
 
 ## One conviction for one cheat
 

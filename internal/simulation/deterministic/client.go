@@ -77,6 +77,9 @@ func (c *client) start() {
 	if !c.offersReceipts {
 		config.MaxReceipts = -1
 	}
+	if w.plan.hindersReports {
+		config.SelectFirstMember = func(protocol.AggregatorGroup) int { return 0 }
+	}
 	c.core, c.tickMillis, c.side, c.sessionRecord = session.New(config, c.status), 0, w.drawSide(), w.newSessionRecord()
 	c.statusChecks = newStatusDriver(c)
 	c.update(func() { c.core.Restore(w.getNow(), c.loadStore()) })
@@ -88,7 +91,11 @@ func (c *client) start() {
 		w.scheduleOn(c.process, delayMillis, c.startOperation)
 		delayMillis += w.drawBetween(0, drawElement[uint64](w.random, 20, 1000, 3000))
 	}
-	w.scheduleOn(c.process, w.drawBetween(1, drawElement[uint64](w.random, 1, 1000, epochBlocks*stepsPerSlot*stepMillis)), c.finishOperation)
+	durationMillis := w.drawBetween(1, drawElement[uint64](w.random, 1, 1000, epochBlocks*stepsPerSlot*stepMillis))
+	if w.plan.hindersReports {
+		durationMillis = (epochBlocks - 2) * stepsPerSlot * stepMillis
+	}
+	w.scheduleOn(c.process, durationMillis, c.finishOperation)
 }
 
 // tick does nothing, because the session core names the time of its next timer.

@@ -2,6 +2,7 @@ package deterministic
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -22,6 +23,15 @@ type reportCall struct {
 	cosigners *protocol.Cosigners
 	// canReach says whether the forwarded report reaches the peer at memberIndex.
 	canReach func(memberIndex int) bool
+}
+
+// drawReportPlan leaves the victim's report as the only way to a timely conviction.
+func (p *plan) drawReportPlan(random *rand.Rand) {
+	p.cheat, p.tactics, p.cheatSlot, p.faultSlots = findCheat("distant"), []tactic{tacticRefuseProbes}, 5+random.Uint64N(epochBlocks), 3*epochBlocks
+	p.hindersReports, p.cheatsOpenSessions, p.hasFaultyAggregator, p.maxVictims = true, true, true, 1
+	p.policies = []session.Policy{drawElement(random, session.PolicyBackground, session.PolicyBackground, session.PolicyWait, session.PolicyRequire)}
+	p.clientRate, p.receiptRate, p.writerRate, p.clientLossRate = 0.6, 1, 0, 0
+	p.faultKinds, p.losesReports, p.isolatesVictim, p.replacedCount, p.retirementSlot, p.withholding = nil, false, false, 0, 0, withholdFromNobody
 }
 
 // sendReport makes one request. The session core selects its member and repeats it.

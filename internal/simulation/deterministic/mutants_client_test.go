@@ -38,10 +38,6 @@ var confirmationMutants = map[string]mutant{
 	"C2_retirement":                  {Suspension, removeSuspension("c.suspension.isRetired")},
 	"C2_missing_view":                {Suspension, removeSuspension("c.hasMissingView()")},
 	"C2_overdue":                     {Suspension, removeSuspension("c.isStillOverdue()")},
-	"C3_no_report":                   {Timeliness, []patch{{sessionPath + "confirmation.go", "return v.step <= stepProvider ||", "return (v.step <= stepProvider && v.isAwaited) ||"}}},
-	"C3_no_receipts":                 {Timeliness, []patch{{sessionPath + "reporter.go", "if offered.view != view ||", "if true ||"}}},
-	"C3_one_member_suffices":         {Timeliness, []patch{{sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.signed != 0 ||"}}},
-	"C3_forwarder_is_trusted":        {Timeliness, []patch{{sessionPath + "report.go", "&acknowledgment) != nil {", "&acknowledgment) != nil && false {"}}},
 	"C3_ignores_a_conviction":        {Suspension, []patch{{sessionPath + "core.go", "if log.Convicted {", "if false {"}, {sessionPath + "reporter.go", "if result.hasEvidence &&", "if false &&"}}},
 	"C3_ignores_the_retirement":      {Suspension, []patch{{sessionPath + "call.go", "if c.log.Retired &&", "if false &&"}}},
 	"C4_require_returns_unconfirmed": {Confirmation, []patch{{sessionPath + "call.go", "case call.policy == PolicyRequire:", "case false:"}}},
@@ -52,4 +48,12 @@ var confirmationMutants = map[string]mutant{
 	}},
 	"C7_held_without_values":         {Saved, []patch{{auditPath + "reports.go", "c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))", "c.findCommitmentWithin(c.log.Size)"}}},
 	"C8_cosigns_after_the_last_head": {Confirmation, []patch{{auditPath + "retirement.go", "\tc.markRetired()\n", ""}}},
+}
+
+// reportMutants each remove one rule of reports.
+var reportMutants = map[string]mutant{
+	"C3_no_report":            {Timeliness, []patch{{sessionPath + "confirmation.go", "return v.step <= stepProvider ||", "return (v.step <= stepProvider && v.isAwaited) ||"}}},
+	"C3_no_receipts":          {Timeliness, []patch{{sessionPath + "reporter.go", "if offered.view != view ||", "if true ||"}}},
+	"C3_one_member_suffices":  {Timeliness, []patch{{sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.signed != 0 ||"}}},
+	"C3_forwarder_is_trusted": {Timeliness, []patch{{sessionPath + "report.go", "&acknowledgment) != nil {", "&acknowledgment) != nil && false {"}}},
 }

@@ -48,7 +48,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		mutants  map[string]mutant
 	}{
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants}, {WorkloadProposals, proposalMutants},
-		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
+		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadReports, reportMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 		{WorkloadForcing, forcingMutants}, {WorkloadFaults, statusMutants}, {WorkloadAudit, memberReadMutants}, {WorkloadConfirmation, memberReadCheatMutants}, {WorkloadForcing, memberReadForcingMutants},
 	} {
 		for name, m := range group.mutants {

@@ -50,6 +50,8 @@ type plan struct {
 	cheatSlot uint64
 	// maxVictims bounds the clients that read the side branch. With one, a single lost view hides the cheat.
 	maxVictims int
+	// hindersReports keeps sessions open for most of an epoch, and sends each first report to the faulty aggregator.
+	hindersReports bool
 	// cheatsOpenSessions makes only a client that has already operated a victim.
 	cheatsOpenSessions bool
 	// losesReports leaves the attestation as the only way of a view to the aggregators.
@@ -147,6 +149,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	}
 	if workload == WorkloadForcing {
 		p.drawForcingPlan(seed, random)
+		return p
+	}
+	if workload == WorkloadReports {
+		p.drawReportPlan(random)
 		return p
 	}
 	if workload == WorkloadHandover {

@@ -28,12 +28,17 @@ const (
 	WorkloadProposals Workload = "proposals"
 	// WorkloadForcing has forced deletions, which the production cluster applies or censors.
 	WorkloadForcing Workload = "forcing"
+	// WorkloadReports cheats one client whose session stays open, and which reports to the faulty aggregator first.
+	WorkloadReports Workload = "reports"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
 func selectWorkload(seed uint64) Workload {
 	if seed%26 == 12 {
 		return WorkloadForcing
+	}
+	if seed%52 == 17 {
+		return WorkloadReports
 	}
 	if seed%11 == 10 {
 		return WorkloadAudit
