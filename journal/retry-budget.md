@@ -34,6 +34,25 @@ Other work shared the machine, at load averages of 40 to 110. All nodes were sto
 These runs omit the time in the load generator's queue. I had expected the hedges to other replicas to dominate, but the second connection to the same replica mattered more.
 The largest load that remained was that of status checks, which went from a silent provider to the validators within 3 s.
 
+With the nodes' admission rule, slower status hedges and no datagrams, and with the generator's queue counted. Without the admission rule, single runs took 9 s and 12 s with edges.
+
+| Stopped for 4 s | Recovery in each run (target: 6 s) |
+| --- | --- |
+| All nodes | 3, 3, 3 s |
+| All nodes, with 2 edges on the servers' core | 5, **7**, 3 s |
+| The aggregators | **9**, 1, 3, 4, 2, 2 s |
+
+The two misses were not traced. While the aggregators stand still, the servers hold every read, which looks like silence: they then take 1,000 to 1,500 handshakes a second.
+
+| One node fails, one run each | Slowest read if it is killed | If it is paused |
+| --- | --- | --- |
+| The leader, without edges | 129 ms | 348 ms; in earlier runs 3.1 s, probably at clients that had seen a late answer |
+| The leader, behind edges | 112 ms | 484 ms; 266 ms in an earlier run |
+| One of two edges | 326 ms | 1,515 ms |
+| An aggregator | 127 ms | 64 ms |
+
+No operation failed in those runs, and no gap between two completed reads exceeded 125 ms.
+
 ## Costs
 
 - Two silent replicas in a row take 1.7 s to pass instead of 0.4 s, and three take 4.7 s. Each further replica that answers 503 takes 1.5 s, so one call reaches about 7 of them. Killed ones cost nothing.
