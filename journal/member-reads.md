@@ -27,6 +27,8 @@ Cosigning survives this only because the recovered view of the main branch suspe
 
 So a member must once have had no missing view while it knew of no evidence, or else contain the heads of all its peers. The cost is that a member which restarts after a conviction answers only once every peer has been up.
 
+The simulator's check had a flaw too. It took any agreeing member's position for that of the result, and failed when two members knew the write to be confirmed and the third had it on another branch. That result is right.
+
 ## Pending deletions
 
 The member reads its records first and asks the core afterwards, under the core's lock, for the claims. In the other order, a retirement between the two could return a write beyond the last head.
@@ -43,4 +45,5 @@ A provider that answers the probe and withholds only the value still fails that 
 ## Numbers
 
 [docs/fallback.md](../docs/fallback.md#throughput) has them. The first version carried 17,557 to 24,071 reads a second against a target of 10,000, so it was not tuned.
+A later build, with forced deletions and the new admission rule, carried 12,573 to 13,845. Reads from the provider fell too, from 6,469-7,093 to 3,299-4,731. The machine was shared, and the cause was not isolated.
 It beats reads from the provider by about three times. The likely causes, not profiled, are the batches and that it stores no receipt. The TypeScript bundle grew by 1,622 gzipped bytes.

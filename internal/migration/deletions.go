@@ -10,7 +10,9 @@ import (
 // applyPendingDeletions applies the forced deletions that the members have returned, which may repeat or be invalid.
 // Revocations come last, because they would invalidate the deletions by their publishers.
 func (s *replayedState) applyPendingDeletions(deletions []protocol.Write) error {
-	isRevocation := func(deletion protocol.Write) bool { return strings.HasPrefix(deletion.Key, protocol.RegistrationPrefix) }
+	isRevocation := func(deletion protocol.Write) bool {
+		return strings.HasPrefix(deletion.Key, protocol.RegistrationPrefix)
+	}
 	revocations := slices.DeleteFunc(slices.Clone(deletions), func(deletion protocol.Write) bool { return !isRevocation(deletion) })
 	for _, deletion := range append(slices.DeleteFunc(deletions, isRevocation), revocations...) {
 		isApplied, err := s.ApplyForcedDeletion(deletion)
