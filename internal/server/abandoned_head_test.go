@@ -76,11 +76,22 @@ func TestReplicaDoesNotSignAnAbandonedHeadAfterASnapshot(t *testing.T) {
 // The voters load no entries, and elect their leader in the term of the abandoned ones.
 func TestReplicaReplacesItsStoreAfterARestoreWithoutALoad(t *testing.T) {
 	t.Parallel()
-	c := startCluster(t, 3, 1)
-	voters, isolated, client := c.replicas[:3], c.replicas[3], &session{cluster: c}
-	c.abandonHead(voters, isolated)
-	for version := range uint64(20) {
-		client.requireWrite(voters[0], c.makeOwnerWrite("key", version+1, []byte("value")))
+	var c *testCluster
+	var isolated *testReplica
+	for attempt := 1; ; attempt++ { // A split vote gives one of the two elections another term.
+		c = startCluster(t, 3, 1)
+		voters, client := c.replicas[:3], &session{cluster: c}
+		isolated = c.replicas[3]
+		c.abandonHead(voters, isolated)
+		for version := range uint64(20) {
+			client.requireWrite(voters[0], c.makeOwnerWrite("key", version+1, []byte("value")))
+		}
+		if voters[0].running.cluster.GetStatus().Term == isolated.running.cluster.GetStatus().Term {
+			break
+		} else if attempt == 10 {
+			t.Fatalf("the restored voters repeated no term in %d attempts", attempt)
+		}
+		c.stop(c.replicas...)
 	}
 	c.setFaults(isolated, netfault.Faults{})
 	err := c.waitForExit(isolated)
