@@ -23,6 +23,7 @@
 - That the store needed only its links changed. Its record cache dropped the two new fields, and every read of the tombstone was rejected.
 - That gossip was needed for the verdict. Without it, no seed lacked one, probably because a member that lacks the deletion reports `commitment_missing` once its peers are overdue. It is needed after lost disks.
 - That the reason could be checked last. Members stop at different heads, so those beyond the commitment reported `commitment_missing` first.
+- That the checker only had to allow a gap. After a real outage, a put that its client's forced deletion had ended reported a conflict at a skipped version, which the checker took for a version that existed.
 
 **Cost.** An outbox on a copied store searches consecutive versions, and so needs one read for each forced deletion of its key. After a flood of one key for 46 s, one simulated client had not finished 120 s later, so the flood now lasts 15 s.
 

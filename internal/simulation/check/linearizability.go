@@ -82,6 +82,8 @@ func (l *linearizer) rankRow(operation *row) rankedRow {
 func (l *linearizer) checkKey(operations []row) {
 	l.witnesses = l.witnesses[:0]
 	initialVersion, forceable := findInitialVersion(operations), listForceableDeletions(operations)
+	// isBelowSkip says that the sweep has passed a skip and no successful operation since, so that a conflict may name a skipped version.
+	isBelowSkip := false
 	for end := len(operations); end > 0; {
 		version, start := operations[end-1].Version, end-1
 		for start > 0 && operations[start-1].Version == version {
@@ -95,8 +97,10 @@ func (l *linearizer) checkKey(operations []row) {
 		isForced := isSkipped && !slices.ContainsFunc(group, func(operation row) bool {
 			return operation.IsOK() && (operation.IsWrite || operation.ValueDigest != 0)
 		})
-		l.checkVersion(group, version <= initialVersion || isForced)
+		isBelowSkip = isBelowSkip && !slices.ContainsFunc(group, func(operation row) bool { return operation.IsOK() })
+		l.checkVersion(group, version <= initialVersion || isForced || isBelowSkip)
 		if isSkipped {
+			isBelowSkip = true
 			// The earliest deletions remain for the lower versions.
 			index := len(forceable) - 1
 			for index > 0 && l.findWitness(forceable[index].Invoked, forceable[index].Clock) != nil {
@@ -104,7 +108,7 @@ func (l *linearizer) checkKey(operations []row) {
 			}
 			l.checkOrder(&forceable[index])
 			forceable = slices.Delete(forceable, index, index+1)
-		} else if version > 0 && version-1 > lowerVersion {
+		} else if version > 0 && version-1 > lowerVersion && !isBelowSkip {
 			l.reportUnwritten(version - 1)
 		}
 	}

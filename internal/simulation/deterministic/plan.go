@@ -143,38 +143,30 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	if p.replacedCount == 0 && random.IntN(8) == 0 {
 		p.retirementSlot = epochBlocks + random.Uint64N(epochBlocks)
 	}
-	if workload == WorkloadCluster {
+	switch workload {
+	case WorkloadCluster:
 		p.addClusterFaults(random)
-		return p
-	}
-	if workload == WorkloadForcing {
+	case WorkloadForcing:
 		p.drawForcingPlan(seed, random)
-		return p
-	}
-	if workload == WorkloadReports {
+	case WorkloadReports:
 		p.drawReportPlan(random)
-		return p
-	}
-	if workload == WorkloadHandover {
+	case WorkloadHandover:
 		p.scheduleHandover(random)
-		return p
-	}
-	if workload == WorkloadAudit {
+	case WorkloadAudit:
 		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
-		return p
-	}
-	if workload == WorkloadProposals {
+	case WorkloadProposals:
 		p.drawProposalSchedule(random)
-		return p
-	}
-	if workload == WorkloadConfirmation {
+	case WorkloadConfirmation:
 		p.selectConfirmationTactics(random)
-		return p
-	}
-	if workload == WorkloadAdversary {
+	case WorkloadAdversary:
 		p.addAdversary(random)
-		return p
+	default:
+		p.applyDirectedSeed(seed, random)
 	}
+	return p
+}
+
+func (p *plan) applyDirectedSeed(seed uint64, random *rand.Rand) {
 	switch seed % directedSeedPeriod {
 	case directedSeedPeriod - 3, directedSeedPeriod - 4:
 		p.signsUnconfirmed = true
@@ -194,7 +186,6 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.maxVictims, p.tactics, p.receiptRate = 1000, []tactic{tacticRefuseProbes}, 0
 		p.faultKinds, p.faultRate = []faultKind{faultAggregatorDisk, faultClusterRestart}, 0.05
 	}
-	return p
 }
 
 // hideOneVictim combines the conditions under which only the quorums protect a victim. Independent draws rarely do.

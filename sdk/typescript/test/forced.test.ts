@@ -3,12 +3,24 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DeletionForcedError, DeletionPendingError } from "../src/index.js";
-import { MAX_FORCED_SKIP } from "../src/protocol/write.js";
+import { followsVersion, holdsVersion, MAX_FORCED_SKIP, type Write } from "../src/protocol/write.js";
 import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet } from "./devnet.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
+
+test("a forced deletion follows only the version that it names, within the limit", () => {
+  const follows = (version: number, replacedVersion: number, current = replacedVersion) =>
+    followsVersion({ version, replacedVersion, forced: true } as Write, current);
+  assert.deepEqual([follows(9, 3), follows(MAX_FORCED_SKIP + 3, 3)], [true, true]);
+  assert.ok(![follows(9, 3, 4), follows(9, 0), follows(9, 9), follows(MAX_FORCED_SKIP + 4, 3)].includes(true));
+  const deletion = { version: 9, replacedVersion: 3, forced: true } as Write;
+  assert.deepEqual(
+    [3, 4, 9, 10].map((version) => holdsVersion(deletion, version)),
+    [false, true, true, false],
+  );
+});
 
 test("a deletion applies although the provider refuses all of its client's requests", async (context) => {
   let isBlocked = false;

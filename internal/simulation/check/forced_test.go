@@ -1,0 +1,46 @@
+package check
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/history"
+)
+
+func TestLinearizerAllowsOneSkipForEachLateDeletion(t *testing.T) {
+	const skipped = 400_000
+	newOperation := func(isWrite bool, version uint32, value byte, invoked, returned int) history.Operation {
+		return history.Operation{
+			Key: "key", IsWrite: isWrite, Version: version, ValueHash: newValueHash(value), Invoked: time.Duration(invoked) * time.Second, Returned: time.Duration(returned) * time.Second, Outcome: history.OutcomeOK,
+		}
+	}
+	put, late := newOperation(true, 1, 1, 1, 1), newOperation(true, 2, 0, 2, 6)
+	conflict := newOperation(true, 3, 2, 2, 6)
+	conflict.Outcome = history.OutcomeConflict
+	for name, test := range map[string]struct {
+		operations     []history.Operation
+		isLinearizable bool
+	}{
+		"forced copy":              {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7)}, true},
+		"put above it":             {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
+		"conflict within the skip": {[]history.Operation{put, conflict, newOperation(true, skipped, 0, 2, 6)}, true},
+		"read within the skip":     {[]history.Operation{put, newOperation(false, 3, 2, 2, 6), newOperation(true, skipped, 0, 2, 6)}, false},
+		"no deletion":              {[]history.Operation{put, newOperation(false, skipped, 0, 7, 7)}, false},
+		"prompt deletion":          {[]history.Operation{put, newOperation(true, 2, 0, 2, 2), newOperation(false, skipped, 0, 7, 7)}, false},
+		"value that nobody wrote":  {[]history.Operation{put, late, newOperation(false, skipped, 2, 7, 7)}, false},
+		"skip before the deletion": {[]history.Operation{put, newOperation(false, skipped, 0, 3, 3), newOperation(true, skipped+1, 0, 4, 8)}, false},
+		"two skips":                {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7), newOperation(false, 2*skipped, 0, 8, 8)}, false},
+		"stale read after it":      {[]history.Operation{put, newOperation(true, skipped, 0, 2, 6), newOperation(false, 1, 1, 7, 7)}, false},
+	} {
+		recorded, isLinearizable := new(history.History), true
+		for _, operation := range test.operations {
+			recorded.Add(&operation)
+		}
+		history.VisitKeys(recorded, func(_ *struct{}, key history.KeyHistory) {
+			(&linearizer{report: func(violation) { isLinearizable = false }}).checkKey(key.Operations)
+		})
+		if isLinearizable != test.isLinearizable {
+			t.Errorf("%s: linearizable is %t", name, isLinearizable)
+		}
+	}
+}
