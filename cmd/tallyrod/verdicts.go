@@ -3,13 +3,11 @@ package main
 import (
 	"cmp"
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
-	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -20,11 +18,6 @@ import (
 func init() { registerCommand(groupAudit, newVerdictsCommand) }
 
 const defaultListedVerdicts = 100
-
-const (
-	webhookSecretVariable  = "TALLYROD_WEBHOOK_SECRET" //nolint:gosec // It is the variable's name.
-	minWebhookSecretLength = 32
-)
 
 type verdictsFlags struct {
 	*clientFlags
@@ -119,11 +112,6 @@ func (f *verdictsFlags) followVerdicts(command *cobra.Command, genesis *protocol
 		webhook, err := verdicts.OpenWebhook(genesis, f.webhookURL, stateDirectory)
 		if err != nil {
 			return markUsageError(err)
-		}
-		if secret, isSet := os.LookupEnv(webhookSecretVariable); isSet {
-			if webhook.Signer, err = standardwebhooks.NewWebhook(secret); err != nil || len(strings.TrimPrefix(secret, "whsec_")) < minWebhookSecretLength {
-				return newUsageError("%s is not the base64 encoding of at least 24 bytes; 'openssl rand -base64 32' prints one", webhookSecretVariable)
-			}
 		}
 		webhook.OnRetry = func(entry *verdicts.Entry, err error, delay time.Duration) {
 			printProgress(command, "delivery of %s failed: %v; retrying in %s", entry.ID, err, delay.Round(time.Millisecond))

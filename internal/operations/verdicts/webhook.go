@@ -1,31 +1,24 @@
 package verdicts
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
-	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
-	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
-
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/platform/webhook"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
-	deliveryTimeout = 15 * time.Second
 	firstRetryDelay = 250 * time.Millisecond
 	maxRetryDelay   = time.Minute
 	// maxQueuedConvictions wait for an early delivery, and maxEarlyDeliveries of them follow each attempt.
@@ -59,14 +52,11 @@ type payload struct {
 type Webhook struct {
 	// OnRetry, if set, is called after each failed attempt.
 	OnRetry func(entry *Entry, err error, delay time.Duration)
-	// Signer, if set, adds the headers of the Standard Webhooks specification.
-	Signer *standardwebhooks.Webhook
 
-	url         string
+	sender      *webhook.Sender
 	ledgerID    protocol.Hash
 	cursorPath  string
 	cursor      cursor
-	client      *http.Client
 	convictions chan queuedConviction
 	// wakeup ends the pause before a retry, and resets the backoff.
 	wakeup chan struct{}
@@ -75,14 +65,13 @@ type Webhook struct {
 // OpenWebhook loads the cursor of the ledger and rawURL from stateDirectory. A
 // new pair starts at the first record. No error quotes rawURL, which may hold a secret.
 func OpenWebhook(genesis *protocol.Genesis, rawURL, stateDirectory string) (*Webhook, error) {
-	if parsed, err := url.Parse(rawURL); err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
-		return nil, errors.New("the webhook is not an http or https URL")
+	sender, err := webhook.NewSender(rawURL)
+	if err != nil {
+		return nil, err
 	}
 	w := &Webhook{
-		url: rawURL, ledgerID: genesis.ID(), cursor: cursor{FormatVersion: protocol.FormatVersion},
+		sender: sender, ledgerID: genesis.ID(), cursor: cursor{FormatVersion: protocol.FormatVersion},
 		convictions: make(chan queuedConviction, maxQueuedConvictions), wakeup: make(chan struct{}, 1),
-		// Following a redirect could turn the POST into a GET, which would succeed without the body.
-		client: &http.Client{Timeout: deliveryTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }},
 	}
 	w.cursorPath = filepath.Join(stateDirectory, fmt.Sprintf("webhook-%.16s.json", protocol.HashBytes(append(w.ledgerID[:], rawURL...))))
 	content, err := os.ReadFile(w.cursorPath)
@@ -165,35 +154,7 @@ func (w *Webhook) postConvictions(ctx context.Context, currentIndex uint64, isRe
 }
 
 func (w *Webhook) post(ctx context.Context, entry *Entry) error {
-	body, err := json.Marshal(payload{Entry: entry, LedgerID: w.ledgerID, Text: strings.Join(entry.Explanation, " ")})
-	if err != nil {
-		return err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, w.url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	id, now := fmt.Sprintf("%s-%d", w.ledgerID, entry.Index), time.Now()
-	request.Header.Set("Idempotency-Key", id)
-	if w.Signer != nil {
-		signature, err := w.Signer.Sign(id, now, body)
-		if err != nil {
-			return err
-		}
-		request.Header.Set(standardwebhooks.HeaderWebhookID, id)
-		request.Header.Set(standardwebhooks.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-		request.Header.Set(standardwebhooks.HeaderWebhookSignature, signature)
-	}
-	response, err := w.client.Do(request)
-	if err != nil {
-		return cmp.Or(errors.Unwrap(err), err) // *url.Error quotes the URL
-	}
-	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
-	}
-	return nil
+	return w.sender.Post(ctx, fmt.Sprintf("%s-%d", w.ledgerID, entry.Index), payload{Entry: entry, LedgerID: w.ledgerID, Text: strings.Join(entry.Explanation, " ")})
 }
 
 func (w *Webhook) saveCursor() error {

@@ -57,7 +57,7 @@ func TestConvictionPassesTheBacklogOfASlowReceiverOnly(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var received []uint64
 			webhook := openTestWebhook(t, "http://receiver.invalid", t.TempDir())
-			webhook.client.Transport = receiverFunc(func(index uint64) int {
+			webhook.sender.Client.Transport = receiverFunc(func(index uint64) int {
 				time.Sleep(latency)
 				received = append(received, index)
 				return http.StatusOK
@@ -78,7 +78,7 @@ func TestConvictionDoesNotInheritTheBackoffOfARefusedRecord(t *testing.T) {
 		const convictionIndex, failureCount = 1, 2
 		var attemptCount atomic.Int64
 		webhook := openTestWebhook(t, "http://receiver.invalid", t.TempDir())
-		webhook.client.Transport = receiverFunc(func(index uint64) int {
+		webhook.sender.Client.Transport = receiverFunc(func(index uint64) int {
 			if index == convictionIndex && attemptCount.Add(1) > failureCount {
 				return http.StatusOK
 			}

@@ -1,9 +1,10 @@
-package verdicts
+package webhook
 
 import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -12,7 +13,8 @@ import (
 )
 
 func TestReceiverVerifiesASignedDelivery(t *testing.T) {
-	signer, err := standardwebhooks.NewWebhookRaw([]byte("a secret of at least 24 bytes"))
+	secret := strings.Repeat("A", minSecretLength)
+	signer, err := standardwebhooks.NewWebhook(secret)
 	testutil.RequireNoError(t, err)
 	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if body, _ := io.ReadAll(request.Body); signer.Verify(body, request.Header) != nil {
@@ -20,10 +22,14 @@ func TestReceiverVerifiesASignedDelivery(t *testing.T) {
 		}
 	}))
 	defer receiver.Close()
-	webhook := openTestWebhook(t, receiver.URL, t.TempDir())
-	if webhook.post(t.Context(), new(Entry)) == nil {
-		t.Error("the receiver accepted an unsigned delivery")
+	for _, isSigned := range []bool{false, true} {
+		if isSigned {
+			t.Setenv(SecretVariable, secret)
+		}
+		sender, err := NewSender(receiver.URL)
+		testutil.RequireNoError(t, err)
+		if err := sender.Post(t.Context(), "id", "payload"); (err == nil) != isSigned {
+			t.Errorf("signed is %t, and the delivery has error %v", isSigned, err)
+		}
 	}
-	webhook.Signer = signer
-	testutil.RequireNoError(t, webhook.post(t.Context(), new(Entry)))
 }

@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/platform/webhook"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func init() { registerCommand(groupClient, newWatchCommand) }
+
+const (
+	// watchStateDirectoryName differs from the other commands' default, because a watch never releases its lock.
+	watchStateDirectoryName = "watch-state"
+	watchInterval           = 250 * time.Millisecond
+	watchRetryInterval      = 2 * time.Second
+)
+
+type watchCursorFile struct {
+	FormatVersion uint64              `json:"format_version"`
+	Cursor        client.ChangeCursor `json:"cursor"`
+}
+
+type watcher struct {
+	command    *cobra.Command
+	prefix     string
+	cursorPath string
+	cursor     client.ChangeCursor
+	// sender is nil without --webhook.
+	sender *webhook.Sender
+}
+
+func newWatchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "watch PREFIX",
+		Short: "Report each confirmed change of the keys that start with PREFIX",
+		Long: `Print each confirmed write under PREFIX, in order, until interrupted. With --webhook URL,
+each is first sent as a JSON POST until the receiver answers 2xx.
+
+The first run starts now. A cursor in the state directory, by default ` + watchStateDirectoryName + `, makes
+a later run continue without a gap; a crash can repeat some changes. If the entries
+after the cursor are pruned or migrated, the command fails instead of skipping them.`,
+		Example: "  tallyrod watch demo/ --webhook https://alerts.example.com/keys",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addSessionFlags(command)
+	webhookURL := command.Flags().String("webhook", "", "`URL` that receives each change at least once")
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
+		flags.stateDirectory = flags.getStateDirectory(watchStateDirectoryName)
+		name := fmt.Sprintf("watch-%.16s.json", protocol.HashBytes([]byte(arguments[0]+"\x00"+*webhookURL)))
+		w := &watcher{command: command, prefix: arguments[0], cursorPath: filepath.Join(flags.stateDirectory, name)}
+		if *webhookURL != "" {
+			if w.sender, err = webhook.NewSender(*webhookURL); err != nil {
+				return markUsageError(err)
+			}
+		}
+		c, err := flags.openClient(command.Context())
+		if err != nil {
+			return err
+		}
+		return errors.Join(w.followChanges(command.Context(), c), c.Close(context.WithoutCancel(command.Context())))
+	}
+	return command
+}
+
+func (w *watcher) followChanges(ctx context.Context, c *client.Client) error {
+	var stored watchCursorFile
+	content, err := os.ReadFile(w.cursorPath)
+	if err == nil {
+		err = protocol.DecodeVersionedJSON(content, &stored)
+	}
+	if w.cursor = stored.Cursor; err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("cursor %s: %w", w.cursorPath, err)
+	}
+	err = wait.Repeat(ctx, watchInterval, func() error {
+		err := c.VisitChanges(ctx, w.cursor, w.prefix, func(changes []client.LoggedWrite, next client.ChangeCursor) error {
+			return w.reportChanges(ctx, changes, next)
+		})
+		switch {
+		case errors.Is(err, client.ErrNotRetained), errors.Is(err, client.ErrLogReplaced), errors.Is(err, client.ErrInvalid):
+			return fmt.Errorf("%w, so the changes after index %d are unknown\nDelete %s to watch from now on, and then compare 'tallyrod list' with what you expect", err, w.cursor.Size, w.cursorPath)
+		case ctx.Err() == nil && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnconfirmed) || errors.Is(err, client.ErrUnverified) || errors.Is(err, client.ErrRetired)):
+			printProgress(w.command, "%v; retrying", err)
+			return wait.Sleep(ctx, watchRetryInterval)
+		}
+		return err
+	})
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+func (w *watcher) reportChanges(ctx context.Context, changes []client.LoggedWrite, next client.ChangeCursor) error {
+	for _, change := range changes {
+		for w.sender != nil {
+			err := w.sender.Post(ctx, fmt.Sprintf("%s-%d", next.Log, change.Index), change)
+			if err == nil {
+				break
+			}
+			printProgress(w.command, "delivery of key %q version %d failed: %v; retrying", change.Key, change.Version, err)
+			if err := wait.Sleep(ctx, watchRetryInterval); err != nil {
+				return err
+			}
+		}
+		if err := printChange(w.command, change); err != nil {
+			return err
+		}
+	}
+	content, err := json.Marshal(watchCursorFile{protocol.FormatVersion, next})
+	if err == nil {
+		err = durable.ReplaceFile(w.cursorPath, append(content, '\n'), 0o644)
+	}
+	if err == nil && w.cursor.Size == 0 {
+		printProgress(w.command, "watching from index %d", next.Size)
+	}
+	w.cursor = next
+	return err
+}
