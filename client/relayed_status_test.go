@@ -30,7 +30,9 @@ func TestHealthySessionCallsOnlyItsServer(t *testing.T) {
 	}
 	expectEqual(t, "status requests", f.countCalls(protocol.RouteRelayStatus, f.servers...), 2)
 	expectEqual(t, "attestations", f.countCalls(protocol.RouteRelayAttest, f.servers...), 2)
-	calledServers := slices.DeleteFunc(slices.Clone(f.servers), func(server *mockNode) bool { return f.countAllCalls(server)+f.countCalls(protocol.RouteConfirmedRead, server) == 0 })
+	calledServers := slices.DeleteFunc(slices.Clone(f.servers), func(server *mockNode) bool {
+		return f.countAllCalls(server)+f.countCalls(protocol.RouteConfirmedRead, server) == 0
+	})
 	expectEqual(t, "called servers", len(calledServers), 1)
 	expectEqual(t, "calls to aggregators and validators", f.countAllCalls(slices.Concat(f.aggregators, f.validators)...), 0)
 }

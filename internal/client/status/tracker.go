@@ -14,8 +14,9 @@ const (
 	reuseBlocks = 2
 	// A client in use repeats the check after these fractions of an epoch, so that no call waits for it.
 	renewalDivisor, failedRenewalDivisor = 2, 8
-	// The provider's failures cause FailureCheckBurst checks at once, and then one in each 1/FailureCheckDivisor of an epoch.
-	FailureCheckDivisor, FailureCheckBurst = 4, 2
+	// FailureCheckDivisor limits the checks that the provider's failures cause to one in this fraction of an epoch, after failureCheckBurst at once.
+	FailureCheckDivisor = 4
+	failureCheckBurst   = 2
 )
 
 // Config holds the parameters of a Tracker.
@@ -110,7 +111,7 @@ func (t *Tracker) Renew(now time.Time) *Check {
 func (t *Tracker) StartAfterFailure(now time.Time) *Check {
 	if check := t.findReusable(now); check == nil || !check.isAwaited && !check.IsFinished {
 		cost, debt := t.Ledger.EpochDuration()/FailureCheckDivisor, max(t.failureDebt-GetAge(now, t.failureDebtAt), 0)
-		if debt > (FailureCheckBurst-1)*cost {
+		if debt > (failureCheckBurst-1)*cost {
 			return nil
 		}
 		t.failureDebt, t.failureDebtAt = debt+cost, now

@@ -173,12 +173,14 @@ func TestResponseServesOnlyItsRequestAndStatus(t *testing.T) {
 		"replayed": func(r *protocol.StatusResponse) {
 			*r = *protocoltest.SignFreshStatus(genesis, convicted, protocol.NewStatusRequest(protocol.Hash{2}))
 		},
-		"signatures of a status proof": func(r *protocol.StatusResponse) { r.Fresh.Signatures = protocoltest.ProveLogStatus(genesis, convicted).Signatures },
-		"hidden conviction":            func(r *protocol.StatusResponse) { r.Fresh.Status.Convicted = false },
-		"too few signers":              func(r *protocol.StatusResponse) { r.Fresh.Signatures = r.Fresh.Signatures[1:] },
-		"repeated signer":              func(r *protocol.StatusResponse) { r.Fresh.Signatures[1] = r.Fresh.Signatures[0] },
-		"another path":                 func(r *protocol.StatusResponse) { r.Fresh.Path.Siblings = []protocol.Hash{{}} },
-		"absent":                       func(r *protocol.StatusResponse) { r.Fresh = nil },
+		"signatures of a status proof": func(r *protocol.StatusResponse) {
+			r.Fresh.Signatures = protocoltest.ProveLogStatus(genesis, convicted).Signatures
+		},
+		"hidden conviction": func(r *protocol.StatusResponse) { r.Fresh.Status.Convicted = false },
+		"too few signers":   func(r *protocol.StatusResponse) { r.Fresh.Signatures = r.Fresh.Signatures[1:] },
+		"repeated signer":   func(r *protocol.StatusResponse) { r.Fresh.Signatures[1] = r.Fresh.Signatures[0] },
+		"another path":      func(r *protocol.StatusResponse) { r.Fresh.Path.Siblings = []protocol.Hash{{}} },
+		"absent":            func(r *protocol.StatusResponse) { r.Fresh = nil },
 	} {
 		response := protocoltest.SignFreshStatus(genesis, convicted, request.Body)
 		change(response)

@@ -54,6 +54,8 @@ func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*proto
 	if len(signatures) != c.Genesis.GetValidatorWitnessCount() {
 		return nil, nil
 	}
-	sorted := slices.SortedFunc(slices.Values(signatures), func(first, second protocol.ValidatorSignature) int { return cmp.Compare(first.Validator, second.Validator) })
+	sorted := slices.SortedFunc(slices.Values(signatures), func(first, second protocol.ValidatorSignature) int {
+		return cmp.Compare(first.Validator, second.Validator)
+	})
 	return &protocol.FreshStatus{Status: answer.Status, Signatures: sorted}, nil
 }
