@@ -16,6 +16,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestWritesThatAProxyHoldsUp(t *testing.T) {
@@ -38,11 +39,11 @@ func TestWritesThatAProxyHoldsUp(t *testing.T) {
 	}
 }
 
-// startServerProxies puts a proxy with a body limit of 1 MiB before each server.
+// startServerProxies puts a proxy with a body limit of 1 MiB before each server and aggregator. It blocks forced deletions with the writes.
 func startServerProxies(d *testDirectory, nodes []nodeSummary) (blocksWrites *atomic.Bool) {
 	blocksWrites, overrides := new(atomic.Bool), "endpoint_overrides:\n"
 	for _, node := range nodes {
-		if node.Role != deployment.RoleServer {
+		if node.Role != deployment.RoleServer && node.Role != deployment.RoleAggregator {
 			continue
 		}
 		target, err := url.Parse(node.URL)
@@ -51,7 +52,7 @@ func startServerProxies(d *testDirectory, nodes []nodeSummary) (blocksWrites *at
 		forward.ErrorLog = log.New(io.Discard, "", 0) // Each command cancels its long polls.
 		proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			switch {
-			case blocksWrites.Load() && strings.HasSuffix(request.URL.Path, "write"):
+			case blocksWrites.Load() && (strings.HasSuffix(request.URL.Path, "write") || request.URL.Path == protocol.RouteForce):
 				writer.WriteHeader(http.StatusForbidden)
 			case request.ContentLength > 1<<20:
 				writer.WriteHeader(http.StatusRequestEntityTooLarge)
