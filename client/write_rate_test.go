@@ -14,8 +14,9 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// The first put gets its response only once the second has applied, so a client with one write in flight times out.
 func TestConcurrentPutsOfOneKeyCompleteOnASlowCluster(t *testing.T) {
-	const putCount, writeLatency = 40, 100 * time.Millisecond
+	const putCount = 40
 	f := newFixture(t)
 	f.change(func() {
 		activation := f.log.NewActivation(f.genesis.ID())
@@ -25,20 +26,28 @@ func TestConcurrentPutsOfOneKeyCompleteOnASlowCluster(t *testing.T) {
 	})
 	c := f.newClient(client.Options{ManualResend: true, Confirmation: client.ConfirmationRequire})
 	f.put(c, "alice/key", "first")
-	f.intercept(onRoute(protocol.RouteWrite, func(ctx context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
-		// Like a real server, it holds a write that has overtaken its predecessor.
-		for time.Sleep(writeLatency); ; time.Sleep(time.Millisecond) {
-			encoded, err := answer()
-			if response := new(protocol.WriteResponse); err != nil || ctx.Err() != nil || wire.Decode(encoded, response) != nil || response.Results[0].Refusal == nil {
-				return encoded, err
+	isFirstApplied, markFirstApplied := context.WithCancel(f.ctx)
+	isSecondApplied, markSecondApplied := context.WithCancel(f.ctx)
+	defer markSecondApplied()
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		encoded, err := answer()
+		if response := new(protocol.WriteResponse); wire.Decode(encoded, response) == nil && response.Results[0].Holder != nil {
+			if markFirstApplied(); response.Results[0].Holder.Entry.Write.Version > 2 {
+				markSecondApplied()
 			}
+			<-isSecondApplied.Done()
 		}
+		return encoded, err
 	}), f.servers...)
-	ctx, cancel := context.WithTimeout(f.ctx, putCount*writeLatency/2)
-	defer cancel()
 	var puts errgroup.Group
 	for index := range putCount {
-		puts.Go(func() error { return getError(c.Put(ctx, "alice/key", fmt.Append(nil, index))) })
+		puts.Go(func() error { return getError(c.Put(f.ctx, "alice/key", fmt.Append(nil, index))) })
+		if <-isFirstApplied.Done(); index == 1 {
+			select {
+			case <-isSecondApplied.Done():
+			case <-time.After(client.DefaultTimeout):
+			}
+		}
 	}
 	expectError(t, puts.Wait(), nil)
 	expectEqual(t, "version", f.get(c, "alice/key").Version, putCount+1)
