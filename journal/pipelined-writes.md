@@ -42,6 +42,7 @@ That was the first design, because a shared request has one caller's deadline. I
 
 Each is one run on 8 cores of a busy machine. An HTTP/1.1 call takes a connection, and the pool opens four at a time, so the key got about 100 writes a second at first. The backlog was then spread over the replicas and hedged.
 Writes that a server held for their predecessors kept the connections for which those predecessors waited, until the hold expired after 1 s.
+That can still happen once at the start of a burst. The goroutines of a chain reach the pool in any order, and it opens no further connection while two are silent. At 150 ms the p99 of the first 2 s was 1.0 s. Sending in order would need a signal from the transport that a request is written.
 The TypeScript SDK still sends one request for each write, over HTTP/2. Its rate is not measured.
 
 ## What the model found
@@ -58,3 +59,19 @@ The TypeScript SDK still sends one request for each write, over HTTP/2. Its rate
 A conflict's response proved the holder of the submitted version, not the current record. It now has the key's latest entry too.
 
 A write signs its version, so the first write of a key whose version the client does not know still takes two round trips. A guess is not safe: a higher one lets a server keep the write, and a lower one has an unknown outcome if its holder is pruned.
+
+## Measurement
+
+`tallyrod load` ran on 3 cores against 7 validators, 3 servers and 4 aggregators on 5, with Woodvale's mix of values. The runs at 150 ms with one key had 2 cores each. Figures are the range over intervals of 2 s.
+The machine's load average was 50 to 100 on 32 cores, and other jobs ran on the same cores, so the tails say little.
+
+| Scenario | Writes | Reads |
+| --- | --- | --- |
+| 400 writes a second of 2,000 keys, on loopback: median | 8.4 to 12.7 ms | 8.2 to 12.2 ms |
+| The same at 150 ms | 158 to 159 ms | 158 to 159 ms |
+| Skews of 1.3 and 12 s of deletions at three times the write rate, 3,000 operations a second: p99 | 20 to 164 ms | 15 to 164 ms |
+| The same at 8,000, best of three runs | 16 to 377 ms | 15 to 181 ms |
+| Second run | 41 ms to 3.5 s | 31 ms to 3.4 s |
+| Third run, in which 1,447 writes failed or ended unknown | Up to 13 s | Up to 10 s |
+
+Reads slowed down together with the writes in every run, which suggests a lack of CPU. That is not verified, and Woodvale's full load is not measured.
