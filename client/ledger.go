@@ -25,6 +25,8 @@ type ledgerState struct {
 	tipSlot, tipHeight, finalHeight uint64
 	// final has a verified finality proof. More than a third of the validators vouch for tip.
 	tip, final *contract.State
+	// finalProof is nil at height 0.
+	finalProof *protocol.FinalityProof
 }
 
 // startRefresh reads the final contract state and adopts its configurations and progress.
@@ -67,7 +69,7 @@ func (n *Network) fetchLedgerState() (state *ledgerState, err error) {
 	} else if first == nil {
 		return nil, routing.NewUnavailableError(ctx, nil)
 	}
-	state = &ledgerState{tipSlot: first.Tip.Header.Slot, tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height}
+	state = &ledgerState{tipSlot: first.Tip.Header.Slot, tipHeight: first.Tip.Header.Height, finalHeight: first.Final.Header.Height, finalProof: first.FinalProof}
 	if state.tip, err = contract.DecodeState(first.Tip.State); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -128,16 +129,26 @@ func (e *readExchange) recycle() {
 
 // read makes one verified read. Its callbacks are those of finishCall, and must not retain the exchange or its proofs.
 func (c *Client) read(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, onValid, onFinished func(*readExchange)) error {
+	newRequest := func(call *session.Call) protocol.ReadRequest {
+		return call.NewReadRequest(protocol.GenerateHash(), queries)
+	}
+	return c.readRequest(ctx, queries, servesWrite, newRequest, onValid, onFinished)
+}
+
+// readRequestBuilder returns the request of one attempt.
+type readRequestBuilder func(*session.Call) protocol.ReadRequest
+
+func (c *Client) readRequest(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, newRequest readRequestBuilder, onValid, onFinished func(*readExchange)) error {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
 	for {
-		if err := c.tryRead(ctx, queries, servesWrite, onValid, onFinished); !errors.Is(err, errReconfigured) {
+		if err := c.tryRead(ctx, queries, servesWrite, newRequest, onValid, onFinished); !errors.Is(err, errReconfigured) {
 			return err
 		}
 	}
 }
 
-func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, onValid, onFinished func(*readExchange)) error {
+func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, servesWrite bool, newRequest readRequestBuilder, onValid, onFinished func(*readExchange)) error {
 	call, err := c.startCall(ctx, servesWrite, queries...)
 	if err != nil {
 		return err
@@ -145,7 +156,7 @@ func (c *Client) tryRead(ctx context.Context, queries []protocol.KeyQuery, serve
 	exchange := readExchanges.Get().(*readExchange)
 	defer exchange.recycle()
 	request, response := &exchange.request, &exchange.response
-	*request = call.NewReadRequest(protocol.GenerateHash(), queries)
+	*request = newRequest(call.Call)
 	exchange.responseByteCount, err = call.exchangeMessages(ctx, protocol.RouteRead, protocol.RouteConfirmedRead, request, response, &response.Checkpoint,
 		func(confirmation *protocol.Confirmation) { call.VerifyRead(request, response, confirmation) })
 	if err != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/durable"
 )
 
 func init() { registerCommand(groupClient, newGetCommand) }
@@ -17,15 +19,23 @@ func newGetCommand() *cobra.Command {
 		Use:   "get KEY",
 		Short: "Read a value, verify it and attest",
 		Long: `Print the bytes of KEY's value, or exit with code 1 if the key is absent or the
-response fails verification. With --json the value is in base64.`,
+response fails verification. With --json the value is in base64.
+
+With --proof it waits for a final verdict on the read, and writes a file with
+which 'tallyrod verify' checks the value offline.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addSessionFlags(command)
 	flags.addFallbackFlag(command)
+	proofPath := command.Flags().String("proof", "", "write an offline proof of the value to this `file`, which takes up to 2 epochs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var item client.Item
 		err := flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
-			item, err = c.Get(ctx, arguments[0])
+			if *proofPath != "" {
+				item, err = getWithProof(ctx, command, c, arguments[0], *proofPath)
+			} else {
+				item, err = c.Get(ctx, arguments[0])
+			}
 			return err
 		})
 		if item.FromAggregators {
@@ -50,4 +60,17 @@ response fails verification. With --json the value is in base64.`,
 		return fmt.Errorf("key %q not found: version %d deleted it", item.Key, item.Version)
 	}
 	return command
+}
+
+func getWithProof(ctx context.Context, command *cobra.Command, c *client.Client, key, proofPath string) (client.Item, error) {
+	const timeoutEpochs = 10
+	timeout := timeoutEpochs * c.Network().Genesis().Ledger.EpochDuration()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no consistent verdict has covered the read within %s; 'tallyrod status' names who delays it", timeout))
+	defer cancel()
+	printProgress(command, "the proof needs the final verdict of this epoch")
+	item, proof, err := c.GetWithProof(ctx, key)
+	if err != nil || proof == nil {
+		return item, cmp.Or(context.Cause(ctx), err)
+	}
+	return item, durable.ReplaceFile(proofPath, proof, 0o644)
 }

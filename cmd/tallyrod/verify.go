@@ -3,7 +3,9 @@ package main
 import (
 	"fmt"
 	"io"
+	"os"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,17 +22,29 @@ type verifyResult struct {
 	Explanation []string `json:"explanation,omitempty"`
 	// Record is set for a valid verdict file.
 	Record *protocol.Record `json:"record,omitempty"`
-	Error  string           `json:"error,omitempty"`
+	// Value is set for a valid value proof.
+	Value *verify.ProvenValue `json:"value,omitempty"`
+	Error string              `json:"error,omitempty"`
+}
+
+// expectedValue is what a value proof must show.
+type expectedValue struct {
+	key, valuePath string
+	value          []byte
+	maxAge         time.Duration
 }
 
 func newVerifyCommand() *cobra.Command {
 	var genesisPath string
+	var expected expectedValue
 	command := &cobra.Command{
 		Use:   "verify FILE --genesis FILE",
-		Short: "Check a verdict file or an attestation proof offline",
+		Short: "Check a verdict file, an attestation proof or a value proof offline",
 		Long: `Check a file from 'tallyrod verdicts export' or 'tallyrod attestation prove'
 without any network access, and explain what it proves. The genesis file is the
 only source of trust. FILE may be - for standard input.
+
+A file from 'tallyrod get --proof' also needs --key, --value and --max-age.
 
 Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 		Example: "  tallyrod verify conviction-0.json --genesis genesis.json",
@@ -47,7 +61,14 @@ Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 			if err != nil {
 				return markUsageError(err)
 			}
-			result, err := checkProofFile(genesis, content)
+			if command.Flags().Changed("value") {
+				if expected.value, err = os.ReadFile(expected.valuePath); err != nil {
+					return newUsageError("--value: %w", err)
+				}
+			} else if verify.IsValueProof(content) {
+				return newUsageError("%s is a value proof, which needs --key, --value and --max-age", arguments[0])
+			}
+			result, err := checkProofFile(genesis, content, &expected)
 			if err != nil {
 				if isJSONOutput(command) {
 					_ = printResult(command, verifyResult{Error: err.Error()}, "")
@@ -58,6 +79,10 @@ Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 		},
 	}
 	command.Flags().StringVar(&genesisPath, "genesis", "", "genesis `file` of the ledger (required)")
+	command.Flags().StringVar(&expected.key, "key", "", "the `key` that a value proof must show")
+	command.Flags().StringVar(&expected.valuePath, "value", "", "`file` with the value that it must show")
+	command.Flags().DurationVar(&expected.maxAge, "max-age", 0, "the value must have been current within this `duration`, such as 24h")
+	command.MarkFlagsRequiredTogether("key", "value", "max-age")
 	return command
 }
 
@@ -71,7 +96,17 @@ func readProofFile(command *cobra.Command, path string) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(input, verify.MaxFileBytes+1))
 }
 
-func checkProofFile(genesis *protocol.Genesis, content []byte) (*verifyResult, error) {
+func checkProofFile(genesis *protocol.Genesis, content []byte, expected *expectedValue) (*verifyResult, error) {
+	if expected.valuePath != "" {
+		proven, err := verify.CheckValue(genesis, content, expected.key, expected.value, time.Now(), expected.maxAge)
+		if err != nil {
+			return nil, err
+		}
+		return &verifyResult{Valid: true, Value: proven, Explanation: []string{
+			fmt.Sprintf("The value is version %d of key %q, signed by %s, and was still current at %s.", proven.Version, proven.Key, proven.Signer, proven.CurrentAt.Format(time.RFC3339)),
+			fmt.Sprintf("The final verdict of epoch %d calls that log consistent.", proven.Epoch),
+		}}, nil
+	}
 	if verify.IsAttestationFile(content) {
 		file, err := verify.CheckAttestation(genesis, content)
 		if err != nil {

@@ -13,14 +13,15 @@ func (c *Contract) LabelRecord(encoded []byte) string {
 	var record protocol.Record
 	switch err := wire.Decode(encoded, &record); {
 	case err == nil && record.Verdict != nil:
-		return formatVerdictLabel(record.Verdict.Epoch) + GetLabelSuffix(c.genesis, record.Log)
+		return FormatVerdictLabel(record.Verdict.Epoch) + GetLabelSuffix(c.genesis, record.Log)
 	case err == nil && record.Conviction != nil:
 		return fmt.Sprintf("conviction-%d", record.Conviction.Number) + GetLabelSuffix(c.genesis, record.Log)
 	}
 	return ""
 }
 
-func formatVerdictLabel(epoch uint64) string { return fmt.Sprintf("epoch-%d", epoch) }
+// FormatVerdictLabel returns the label of a verdict, without the suffix of its log.
+func FormatVerdictLabel(epoch uint64) string { return fmt.Sprintf("epoch-%d", epoch) }
 
 // GetLabelSuffix returns what ends the label of each record of a log.
 func GetLabelSuffix(genesis *protocol.Genesis, logID protocol.Hash) string {

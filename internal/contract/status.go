@@ -18,7 +18,7 @@ func (c *Contract) GetLogStatus(final api.State, findRecord func(label string) (
 	if log.NextEpoch == 0 {
 		return status, nil
 	}
-	label := formatVerdictLabel(log.NextEpoch-1) + GetLabelSuffix(c.genesis, log.ID)
+	label := FormatVerdictLabel(log.NextEpoch-1) + GetLabelSuffix(c.genesis, log.ID)
 	encoded, err := findRecord(label)
 	if err != nil || encoded == nil { // a successor has no verdict before its first epoch
 		return status, err

@@ -15,3 +15,4 @@ export { openIndexedDbStore } from "./store/indexeddb.js";
 export { MemoryStore } from "./store/memory.js";
 export type { Changes, Store } from "./store/store.js";
 export { parseGenesis, type ProvenRecord, type VerdictFile, verifyVerdictFile } from "./verify.js";
+export { type ExpectedValue, type ProvenValue, verifyValueProof } from "./value-proof.js";

@@ -80,7 +80,7 @@ function validateLedger(ledger: GenesisFile["ledger"]): void {
 }
 
 /** `Date.parse` alone would read a time without an offset as local time, and move February 30 to March. */
-function parseStartTime(text: string): number {
+export function parseStartTime(text: string): number {
   const [, dateTime, fraction = ".", offset] = RFC_3339_TIME.exec(text) ?? [];
   const isValid = dateTime && tryCall(() => new Date(`${dateTime}Z`).toISOString().startsWith(dateTime));
   const timeMs = Date.parse(`${dateTime}${fraction.padEnd(4, "0").slice(0, 4)}${offset}`);

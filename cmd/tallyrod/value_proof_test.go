@@ -1,0 +1,59 @@
+package main
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+	"github.com/tallyrod/tallyrod/verify"
+)
+
+func TestValueProofShowsOnlyItsValueAndTime(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "revoked", "put demo/key")
+	c.saveFile("old", c.runCommand("get demo/key --proof old.proof"))
+	c.runWithCode(0, "current", "put demo/key")
+	replacedAt := time.Now()
+	c.saveFile("new", c.runCommand("get demo/key --proof new.proof --state-directory empty"))
+	c.runWithCode(exitFailure, "", "get demo/absent --proof absent.proof")
+
+	c.expectContains(c.runCommand("verify new.proof --genesis genesis.json --key demo/key --value new --max-age 1h"), "version 2")
+	c.runWithCode(exitUsage, "", "verify new.proof --genesis genesis.json")
+	for arguments, expected := range map[string]string{
+		"--key demo/other --value new --max-age 1h": "is for key", "--key demo/key --value old --max-age 1h": "does not show", "--key demo/key --value new --max-age 1ms": "the limit is",
+	} {
+		_, message := c.runWithCode(exitFailure, "", "verify new.proof --genesis genesis.json "+arguments)
+		c.expectContains(message, expected)
+	}
+
+	decodeProof := func(name string) (proof verify.ValueProof) {
+		content, err := os.ReadFile(c.getPath(name))
+		c.expectNoError(err)
+		if t.Logf("%s has %d bytes", name, len(content)); len(content) >= 16<<10 {
+			t.Error("expected under 16 KiB")
+		}
+		c.expectNoError(wire.Decode(content[len("tallyrod value proof\n"):], &proof))
+		return proof
+	}
+	checkOld := func(proof verify.ValueProof) (*verify.ProvenValue, error) {
+		return verify.CheckValue(c.cluster.Genesis, proof.Encode(), "demo/key", []byte("revoked"), time.Now(), time.Hour)
+	}
+	old, current := decodeProof("old.proof"), decodeProof("new.proof")
+	if proven, err := checkOld(old); err != nil || !proven.CurrentAt.Before(replacedAt) {
+		t.Fatalf("the old proof shows %+v with error %v; expected a time before %s", proven, err, replacedAt)
+	}
+	for name, edit := range map[string]func(*verify.ValueProof){
+		"a later anchor":  func(proof *verify.ValueProof) { proof.Anchor = current.Verdict.Finality },
+		"another verdict": func(proof *verify.ValueProof) { proof.Verdict = current.Verdict },
+		"no read":         func(proof *verify.ValueProof) { proof.Receipt.Observation.Read = nil },
+		"no audit proof":  func(proof *verify.ValueProof) { proof.Receipt.AuditProof = nil },
+	} {
+		forged := old
+		edit(&forged)
+		if _, err := checkOld(forged); err == nil {
+			t.Errorf("a proof with %s is valid", name)
+		}
+	}
+}

@@ -1,0 +1,70 @@
+import { createInvalidError } from "./errors.js";
+import { type Hex, hexToBytes } from "./protocol/bytes.js";
+import { check } from "./protocol/check.js";
+import { decode, encode, hash, optional, struct, versioned } from "./protocol/codec.js";
+import { FinalityProof, RecordProof, verifyFinality, verifyRecordProof } from "./protocol/finality.js";
+import { type Genesis, parseStartTime } from "./protocol/genesis.js";
+import { buildStatement, hashBytes } from "./protocol/hash.js";
+import { Checkpoint, Log, LogDescriptor } from "./protocol/log.js";
+import { ProvenRanges, RangeProof } from "./protocol/merkle.js";
+import { getObservedRecord, Observation, verifyObservation } from "./protocol/observation.js";
+import { deriveNonce } from "./protocol/receipt.js";
+import { LedgerRecord } from "./protocol/record.js";
+
+const MAGIC = "tallyrod value proof\n";
+
+/** What a proof must show. */
+export interface ExpectedValue {
+  key: string;
+  value: Uint8Array;
+  maxAgeMs: number;
+}
+
+/** A value that was still current at `currentAt`, by the validators' clocks, in a log that the verdict of `epoch` calls consistent. */
+export interface ProvenValue {
+  version: number;
+  signer: Hex;
+  currentAt: Date;
+  epoch: number;
+}
+
+/** Verifies a file from `tallyrod get --proof` offline. */
+export async function verifyValueProof(genesis: Genesis, content: Uint8Array, expected: ExpectedValue): Promise<ProvenValue> {
+  try {
+    return await verifyContent(genesis, content, expected);
+  } catch (error) {
+    throw createInvalidError("value proof", error);
+  }
+}
+
+async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value, maxAgeMs }: ExpectedValue): Promise<ProvenValue> {
+  check(new TextDecoder().decode(content.subarray(0, MAGIC.length)) === MAGIC, "it is not a proof from 'tallyrod get --proof'");
+  const ValueProof = struct({
+    anchor: FinalityProof,
+    salt: hash,
+    view: optional(Checkpoint),
+    descriptor: LogDescriptor,
+    observation: Observation,
+    auditProof: optional(RangeProof),
+    verdictProof: RecordProof,
+  });
+  const proof = decode(versioned(ValueProof), content.subarray(MAGIC.length));
+  const { anchor, observation, auditProof } = proof;
+  await verifyFinality(genesis, anchor);
+  await verifyRecordProof(genesis, proof.verdictProof);
+  const log = new Log(proof.descriptor);
+  const { log: logId, verdict } = decode(LedgerRecord, hexToBytes(proof.verdictProof.record));
+  check(verdict?.outcome === "consistent" && verdict.audited && logId === log.id, "the record is not a consistent verdict on the log");
+  await verifyObservation(log, observation);
+  const nonce = deriveNonce(hashBytes(buildStatement("value proof", proof.salt, encode(FinalityProof, anchor))), proof.view);
+  check(observation.read?.nonce === nonce, "the nonce of the read does not contain the final block");
+  const { size, root } = observation.checkpoint;
+  check(auditProof && new ProvenRanges(auditProof, verdict.audited).getPrefixRoot(size) === root, "the read is not in the audited log");
+
+  const record = getObservedRecord(observation);
+  check(observation.key === key, `the proof is for key ${JSON.stringify(observation.key)}`);
+  check(record?.valueHash === hashBytes(value), "the proof shows another value");
+  const currentAt = new Date(parseStartTime(genesis.startTime) + anchor.header.slot * genesis.ledger.blockIntervalMs);
+  check(Math.abs(Date.now() - currentAt.getTime()) <= maxAgeMs, `the value is proven current at ${currentAt.toISOString()}`);
+  return { version: record.version, signer: record.signer, currentAt, epoch: verdict.epoch };
+}
