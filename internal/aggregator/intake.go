@@ -185,6 +185,7 @@ func (i *intake) runVerification() error {
 			for batch := i.takeBatch(batches); batch != nil; batch = i.takeBatch(batches) {
 				weight := min(i.getBatchWeight(), coreCount)
 				if cores.Acquire(i.ctx, weight) == nil {
+					i.node.PublicServer.RecordQueueDelay(time.Since(batch[0].arrivalTime))
 					i.routeBatch(i.verifyBatch(batch, &signatures))
 					cores.Release(weight)
 				}
@@ -262,9 +263,6 @@ func (i *intake) filterBatch(batch []*submission, check func(*submission) error)
 }
 
 func (i *intake) verifyBatch(batch []*submission, signatures *protocol.SignatureBatch) []*submission {
-	if len(batch) > 0 {
-		i.node.PublicServer.RecordQueueDelay(time.Since(batch[0].arrivalTime))
-	}
 	batch = i.filterBatch(batch, func(submitted *submission) error {
 		attestation := &submitted.attestation
 		if submitted.kind == kindViewQuery {
