@@ -1,0 +1,16 @@
+# A release day on one machine
+
+`scenarios/woodvale-release-day.yaml`, shortened to 40 s, offers 184,000 operations a second for 20 s on shared connections. The target is a read p99 of 250 ms.
+Three alternating runs each, on an otherwise idle 32-core VM:
+
+| | Third release | After the relayed status and pipelined writes |
+| --- | --- | --- |
+| Carried during the burst, per second | 77,000 to 93,000; one run collapsed to 25,000 | 79,000 to 108,000 |
+| Read p99 | 19.7 s; 20.3 s; unfinished | 14.1 s; 19.6 s; 22.0 s |
+| Write p99 | 5.0 s; 5.6 s; unfinished | 257 ms; 314 ms; 275 ms |
+| Calls that did not complete | 847; 993; over 3,000 | 0 |
+| CPU per operation of the nodes; of the clients | 102 µs; 261 to 265 µs | 83 to 107 µs; 206 to 284 µs |
+
+The read target is missed. The expectation was a queue in the nodes, but writes pass in the same ticks within 0.3 s. The reads wait in the load generator:
+at 290 to 390 µs per operation, the burst needs 53 to 72 cores, of which the simulated clients take over 70%. Their profile is flat, with system calls at 16% and SHA-256 at 6%.
+So this run cannot show the nodes' limit. That needs the clients on other machines.
