@@ -66,6 +66,7 @@ The aggregators' core stays full during a withheld log, because each member exam
 - The first handler held one of 8,192 slots for the whole report, including its wait for the replay and the peers. Cheap reports could have kept a victim out, as view queries once did. Only the comparison of receipts holds a slot.
 - The comparison waited up to 500 ms for a checkpoint, for each receipt. With the receipts ahead of the view, a provider that withholds checkpoints could have delayed a report by 32 s. The wait is now once for each upload.
 - One request per report looked sufficient. But the first burst made members late, each late client dialed the next one, and the handshakes kept them late: nearly four connections per session, as before.
+- The delay first doubled with each attempt. A victim whose first two dials to each honest member failed then convicted after 11.8 s. It now doubles with each round of members.
 - The mutants of these rules survived the existing workloads, whose victims soon attest and rarely ask the faulty member first. The workload `reports` fixes both, and catches each within four seeds.
 
 ## One conviction for one cheat

@@ -18,9 +18,9 @@ const (
 	// An overloaded member gets the report again after one to two busyDelay, while that timeout lasts.
 	busyDelay         = 400 * time.Millisecond
 	receiptUploadTime = 25 * time.Millisecond
-	// Once every member has failed, the delay between attempts doubles from firstRepeatDelay, at most maxReportDoublings times.
-	firstRepeatDelay   = 500 * time.Millisecond
-	maxReportDoublings = 3
+	// Once every member has failed, the delay between attempts is firstReportDelay. It doubles with each further round, at most maxReportDoublings times.
+	firstReportDelay   = 250 * time.Millisecond
+	maxReportDoublings = 4
 	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
 	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
 	// readPauseDelay is the time without an acknowledged report, or of a call without a confirmation, after which reads under PolicyRequire pause.
@@ -211,8 +211,8 @@ func (c *Core) endAttempt(now time.Duration) {
 	if slices.ContainsFunc(r.reports, func(open *report) bool { return open.isOpen() && open.isAwaited && !open.isDecided() }) {
 		return
 	}
-	if doublingCount := r.failureCount - len(attempt.reports[0].cosigners.Group); doublingCount >= 0 || c.isClosed {
-		delay := firstRepeatDelay << min(max(doublingCount, 0), maxReportDoublings)
+	if doublingCount := r.failureCount/len(attempt.reports[0].cosigners.Group) - 1; doublingCount >= 0 || c.isClosed {
+		delay := firstReportDelay << min(max(doublingCount, 0), maxReportDoublings)
 		r.repeatAt = now + delay/2 + c.drawDuration(delay/2)
 	}
 }

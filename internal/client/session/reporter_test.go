@@ -76,7 +76,7 @@ func TestReportIsRepeatedWithJitteredBackoffUntilItIsSigned(t *testing.T) {
 			expectEqual(t, "requests in flight", len(h.requests.Reports), 1)
 			request, delay := h.takeReport(), h.now-previousAt
 			expectEqual(t, "offered keys", fmt.Sprint(h.listOfferedKeys(request)), "[key]")
-			if count > 7 && (delay < 2*time.Second || delay > 4*time.Second) {
+			if count >= 20 && (delay < 2*time.Second || delay > 4*time.Second) {
 				t.Fatalf("the delay before repeat %d is %s; expected 2s to 4s", count, delay)
 			}
 			delays[delay], previousAt = true, h.now

@@ -9,8 +9,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 )
 
-// maxRetryDoublings bounds the delay between two retries to 2 s.
-const maxRetryDoublings = 2
+// The delay between two retries doubles from firstRepeatDelay to 2 s.
+const firstRepeatDelay, maxRetryDoublings = 500 * time.Millisecond, 2
 
 // isRetrying reports whether call waits although the steps for its view have ended.
 func (call *Call) isRetrying() bool {

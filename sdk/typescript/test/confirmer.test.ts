@@ -51,7 +51,7 @@ test("a report goes to one member after another, with jittered backoff, until it
     );
     confirmer.addView(awaitedView, []);
     await sleep(180_000);
-    const delays = requests.slice(8).map(({ time }, index) => time - getElement(requests, index + 7).time);
+    const delays = requests.slice(20).map(({ time }, index) => time - getElement(requests, index + 19).time);
     assert.ok(delays.every((delay) => delay >= 1999 && delay <= 4001) && new Set(delays).size > 20, delays.join());
     assert.equal(new Set(requests.slice(0, 4).map(({ host }) => host)).size, 4);
     assert.equal(requests.filter(({ time }) => time >= 120_000).length, 1);

@@ -15,8 +15,8 @@ const REQUIRED_ATTEMPT_TIMEOUT_MS = 2750;
 const BUSY_DELAY_MS = 400;
 /** Only releases a request. */
 const REQUEST_TIMEOUT_MS = 10_000;
-/** Once every member has failed, the delay between attempts doubles between these. */
-const FIRST_REPEAT_DELAY_MS = 500;
+/** Once every member has failed, the delay between attempts doubles between these with each further round. */
+const FIRST_REPEAT_DELAY_MS = 250;
 const MAX_REPEAT_DELAY_MS = 4000;
 /** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
 const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
@@ -152,7 +152,7 @@ export class Reporter {
     const stays = hasFailed && !this.#isClosing && performance.now() + busyDelayMs + BUSY_DELAY_MS < busyUntil;
     this.#stayUntil = stays ? busyUntil : 0;
     if (!stays) [this.#failureCount, this.#rank] = hasFailed ? [this.#failureCount + 1, this.#rank + 1] : [0, this.#rank];
-    const doublingCount = this.#failureCount - getElement(attempt, 0).cosigners.group.length;
+    const doublingCount = Math.floor(this.#failureCount / getElement(attempt, 0).cosigners.group.length) - 1;
     const isCallWaiting = this.#reports.some((report) => report.isOpen && report.isAwaited && !report.isDecided);
     const delayMs = Math.min(FIRST_REPEAT_DELAY_MS * 2 ** Math.max(doublingCount, 0), MAX_REPEAT_DELAY_MS);
     const needsBackoff = stays || (hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing));
