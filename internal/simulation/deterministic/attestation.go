@@ -25,6 +25,8 @@ type attestation struct {
 	// isCovered says that no epoch from coveringEpoch on may be consistent without the views.
 	isCovered, isDirect          bool
 	coveringEpoch, coveredMillis uint64
+	// isObsolete says that the client has given the attestation up with an error, because its retired log is no longer audited.
+	isObsolete bool
 }
 
 func (w *world) addAttestation(name string, signed *protocol.Attestation) *attestation {

@@ -119,14 +119,14 @@ func (w *world) checkConfirmedOperation(c *client, confirmed *operation) {
 	w.coverAttestation(w.addAttestation(confirmedName, &protocol.Attestation{Views: []protocol.Checkpoint{view}}), epoch, false)
 }
 
-// findUncoveredOperation returns an accepted operation that no covered attestation of the client extends, or nil.
+// findUncoveredOperation returns an accepted operation that no covered or obsolete attestation of the client extends, or nil.
 func (c *client) findUncoveredOperation() *operation {
 	for _, o := range c.operations {
 		extendsOperation := func(view protocol.Checkpoint) bool {
 			return c.world.findBranch(view.TreeHead).contains(o.view.TreeHead, view.Size)
 		}
 		if o.isAccepted && !slices.ContainsFunc(c.attestations, func(sent *attestation) bool {
-			return sent.isCovered && slices.ContainsFunc(sent.Views, extendsOperation)
+			return (sent.isCovered || sent.isObsolete) && slices.ContainsFunc(sent.Views, extendsOperation)
 		}) {
 			return o
 		}

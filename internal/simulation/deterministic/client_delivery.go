@@ -183,6 +183,8 @@ func (d *delivery) finish() {
 	c := d.client
 	if c.hasFinishedDelivery = true; d.IsCovered {
 		c.world.coverAttestation(d.recorded, d.Epoch, len(d.Acknowledgments) == 0)
+	} else if d.IsObsolete {
+		d.recorded.isObsolete = c.world.retirement != nil
 	}
 	c.update(func() { c.core.FinishDelivery(c.world.getNow(), d.Delivery) })
 	d.onFinish()
