@@ -21,3 +21,11 @@ An unconfirmed version can be given to another value after a restore, so it has 
 
 pip needs `text/html`, which a browser would render. The sandbox stops scripts and forms but not a misleading page, so every value is also an attachment. pip and apt ignore that header.
 The redirect from `/name` to `/name/` needs a second read. Updaters poll for absent files such as the next `root.json`, so names with an extension skip it.
+
+# Against nginx
+
+One 1,200-byte manifest without TLS, `wrk -t3 -c1000 -d4s`, each server pinned to one core of a busy machine, six alternating runs: nginx 1.22 answered 38,400 to 50,600 requests per core-second,
+and the gateway 15,200 to 17,400. That is 33 to 40%, against a target of half.
+
+The guess was the verified read, but the requests of one key share it, and it is under 5% of the profile. The whole handler is 25%, and the rest is `net/http` with its system calls.
+Even an empty handler would only just reach the target. `fasthttp` might, but it has no HTTP/2, so the gateway would need two servers. That was not tried.
