@@ -50,14 +50,15 @@ Handshakes are those on aggregators and validators during the fault and the next
 | The client stays with a busy member; 2.75 s under `require`; the last entry is cached | 4.15, disturbed by other tests. 80% of the requests got 429, because uploads that waited for the core held all slots |
 | Receipts that contradict nothing are not kept while 256 uploads wait; the nodes' new admission rule | 2.13 |
 | Retry 2 does not ask members that lack the view | 1.60, 1.78 |
+| The backoff doubles with each round; later changes to admission and to the transport; a quieter machine | 1.15 |
 
-Withheld confirmations cost 1.01 handshakes per session with the first row, and no goodput.
+Withheld confirmations cost 1.01 handshakes per session with the first row and 1.09 with the last, and no goodput.
 
 With the log, the confirmations and every relay withheld, 100 victims were cheated at one instant and killed 5 s later. All 100 convicted in each run.
-The slowest conviction was final after 17.0 s with the first row, and after 9.6 s in both runs with the last. Through a 6-block fork, 25 of 25 convicted within 13.5 s.
-Those runs still had 3.8 to 4.1 handshakes per session, half of them on the validators, to which a status check goes if the provider and the aggregators do not answer it in time.
+The slowest conviction was final after 17.0 s with the first row, and after 9.6, 9.6 and 9.7 s with the last two. Through a 6-block fork, 25 of 25 convicted within 13.5 s, and 25 of 25 within 13.8 s.
+The runs without a fork still had 3.2 to 4.1 handshakes per session, a fifth to a half of them on the validators, to which a status check goes if the provider and the aggregators do not answer it in time.
 
-The aggregators' core stays full during a withheld log, because each member examines every report. Handshakes take a third of it, and the selection of keys for probes a sixth.
+The aggregators' core stays 88 to 99% busy during a withheld log, because each member examines every report. Handshakes take a third of it, and the selection of keys for probes a sixth.
 
 ## Wrong guesses
 
