@@ -52,9 +52,14 @@ type confirmedLog struct {
 	head protocol.TreeHead
 }
 
-// readConfirmedLog reads the record of key. Whatever the client's policy, it fails with ErrUnconfirmed unless that is confirmed.
+// readConfirmedLog reads the record of key. It ignores the client's policy and fallback, because only the provider's confirmed answer has a head.
 func (c *Client) readConfirmedLog(ctx context.Context, key string) (confirmedLog, Item, error) {
-	item, err := c.GetIfChanged(ctx, key, protocol.AnyVersion)
+	queries, items := []protocol.KeyQuery{{Key: key, KnownVersion: protocol.AnyVersion}}, make([]Item, 1)
+	err := checkQueries(queries)
+	if err == nil {
+		err = c.readFromProvider(WithConfirmation(ctx, ConfirmationRequire), queries, items)
+	}
+	item := items[0]
 	log := confirmedLog{c.network.current.Load(), item.Head}
 	if err == nil && !item.Confirmed {
 		err = ErrUnconfirmed

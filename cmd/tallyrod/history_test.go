@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -113,5 +114,24 @@ func TestWatchResumesWithoutAGap(t *testing.T) {
 	}
 	if count := requestCount.Load(); count != 3 {
 		t.Errorf("the receiver got %d requests; expected 2 and a retry", count)
+	}
+}
+
+func TestChangesNeedAConfirmedHeadUnderEveryOption(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	reader, cursor := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationBackground, Fallback: client.FallbackAggregators}), new(client.ChangeCursor)
+	_, err := listChanges(c, reader, cursor)
+	c.expectNoError(err)
+	c.runWithCode(0, "value", "put demo/key")
+	if changes, err := listChanges(c, reader, cursor); err != nil || len(changes) != 1 {
+		t.Errorf("the changes are %q with error %v; expected one", changes, err)
+	}
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	defer c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	if err := reader.VisitChanges(ctx, *cursor, "demo/", nil); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("an outage of the provider gave error %v; expected %v", err, client.ErrUnavailable)
 	}
 }
