@@ -65,6 +65,10 @@ func TestImportPublishesTargetsBeforeReferences(t *testing.T) {
 	}
 	c.expectContains(c.runCommand("get demo/site/absolute"), "2")
 
+	if output := c.runCommand("import repository --prefix _ --delete --dry-run --skip-special-files"); strings.Contains(output, "_publishers/") {
+		t.Errorf("--delete would revoke a publisher:\n%s", output)
+	}
+
 	c.expectNoError(os.Mkdir(c.getPath("empty"), 0o755))
 	for arguments, expected := range map[string]string{"import repository --delete": "needs --prefix", "import empty --prefix demo/ --delete": "has no keys"} {
 		_, message := c.runWithCode(2, "", arguments)

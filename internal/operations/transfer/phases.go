@@ -61,6 +61,9 @@ func (s *Source) IsObsolete(key string) bool {
 	if _, isPresent := s.lineNumbers[protocol.HashBytes([]byte(key))]; !hasPrefix || isPresent || s.filter.isExcluded(name) {
 		return false
 	}
+	if strings.HasPrefix(key, protocol.RegistrationPrefix) && !strings.HasPrefix(s.options.Prefix, protocol.RegistrationPrefix) {
+		return false // The prefix "_" must not revoke every publisher.
+	}
 	// An omitted link may stand for a file or a directory.
 	for ancestor := key; ; {
 		index := strings.LastIndexByte(ancestor, '/')
