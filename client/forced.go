@@ -153,7 +153,10 @@ func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcemen
 		c.changeOutbox(func(o *outboxDriver) {
 			ordinary, _ = o.FindWrite(e.mutation.OperationID)
 			isStopped = e.isSuperseded || c.closed
-			e.hasSent = e.hasSent || (!isStopped && e.deletion.State != enforcement.Unsent)
+			if !e.hasSent && !isStopped && e.deletion.State != enforcement.Unsent {
+				e.hasSent = true
+				c.handleOutboxEvent(outbox.DeletionForced{Key: e.mutation.Key})
+			}
 		})
 		if isStopped {
 			return

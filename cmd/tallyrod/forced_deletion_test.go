@@ -113,3 +113,44 @@ func TestForcedDeletionKeepsItsPositionAmongWritesOfAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// The put's caller still waits when the servers return, which would otherwise let it take any version.
+func TestRunningPutDoesNotUndoItsClientsLaterForcedDeletion(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	writer := c.openClient("client.yaml", client.Options{})
+	_, err := writer.Put(t.Context(), "demo/signed", []byte("first"))
+	c.expectNoError(err)
+	keys := []string{"demo/signed", "demo/unsigned"} // The writer knows an old version of the first, and none of the second.
+	for _, key := range keys {
+		c.runWithCode(0, "stolen", "put "+key+" --state-directory thief")
+	}
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	var puts, deletions sync.WaitGroup
+	for _, key := range keys {
+		puts.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+			defer cancel()
+			if status, err := writer.Put(ctx, key, []byte("earlier")); err == nil {
+				t.Errorf("the put of key %q has applied as version %d", key, status.Version)
+			}
+		})
+		deletions.Go(func() {
+			time.Sleep(time.Second) // An unsigned write shows no state to wait for.
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			defer cancel()
+			if _, err := writer.Delete(ctx, key); !errors.Is(err, client.ErrDeletionForced) {
+				t.Errorf("the deletion of key %q returned %v", key, err)
+			}
+		})
+	}
+	deletions.Wait()
+	c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	puts.Wait()
+	for _, key := range keys {
+		testutil.WaitUntil(t, commandTimeout, "the forced deletion", func() bool { return c.readItem(writer, key).Version > protocol.MaxForcedSkip/4 })
+		if item := c.readItem(writer, key); item.Found {
+			t.Errorf("key %q has the value %q after its deletion", key, item.Value)
+		}
+	}
+}

@@ -46,6 +46,8 @@ type task struct {
 	submittedAt    time.Duration
 	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
+	// precedesForcedDeletion forbids a version above the known one, whose holder may be that deletion.
+	precedesForcedDeletion bool
 }
 
 // CountSubmittable returns how many of the leading mutations may share a call and still take effect in order; at least one
@@ -122,6 +124,8 @@ func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 		o.stopWrite(t.write, t.newConditionError())
 	case remainingTime > 0 && o.isBacklogged(t, remainingTime):
 		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
+	case t.write == nil && t.precedesForcedDeletion:
+		o.failTask(t, fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", t.Key, clienterror.ErrUnavailable))
 	case !o.isNext(t) || o.needsRead(t):
 	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
 		o.createWrite(t)
@@ -162,6 +166,19 @@ func (o *Outbox) createWrite(t *task) {
 	t.queue.waiting[0], t.queue.waiting = nil, t.queue.waiting[1:]
 	t.queue.insertWrite(t.write)
 	o.reopenWrite(t.write, t.queue.version, o.config.Log.Binding)
+}
+
+func (e DeletionForced) apply(o *Outbox) {
+	queue := o.changeQueue(e.Key)
+	tasks := slices.Clone(queue.waiting)
+	for _, pending := range queue.pending {
+		tasks = append(tasks, pending.task)
+	}
+	for _, t := range tasks {
+		if t != nil && !t.ValueHash.IsZero() && !t.IsConditional {
+			t.precedesForcedDeletion = true
+		}
+	}
 }
 
 func (e Detach) apply(o *Outbox) { o.detachCall(o.calls[e.Call], e.Cause) }

@@ -144,6 +144,9 @@ type VersionRead struct {
 // ClockSuspended says that the monotonic clock has stood still, so every known version may be older than it shows.
 type ClockSuspended struct{}
 
+// DeletionForced says that the client is about to force a deletion of Key, which follows every open put of that key.
+type DeletionForced struct{ Key string }
+
 // OperationsConfirmed says that every operation up to that number is confirmed.
 type OperationsConfirmed struct{ Operation uint64 }
 

@@ -206,7 +206,7 @@ func (w *write) isActive() bool { return w.State == Pending && !w.IsStopped }
 
 // canRetry reports whether the write may replace any record, because its caller still waits and has set no condition.
 func (w *write) canRetry() bool {
-	return w.task != nil && !w.task.IsConditional && !w.HasMissingHolder
+	return w.task != nil && !w.task.IsConditional && !w.task.precedesForcedDeletion && !w.HasMissingHolder
 }
 
 // getVisibleStatus returns what the application may see: nil before the write is stored, and no finished state before that is stored.

@@ -53,3 +53,22 @@ test("a censored deletion stops confirmations, and a later put waits for it", as
   await fault;
   assert.equal((await writer.get("demo/censored")).value, undefined);
 });
+
+test("a running put does not undo its client's later forced deletion", async (context) => {
+  let unblocked = Promise.resolve();
+  let unblock!: () => void;
+  const transport = interceptRequests(async (request, forward) => {
+    if (devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url))) await Promise.race([unblocked, waitForAbort(request)]);
+    return forward();
+  });
+  const [writer, thief] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
+  const keys = ["demo/signed", "demo/unsigned"]; // The writer knows an old version of the first, and none of the second.
+  await writer.put("demo/signed", "first");
+  for (const key of keys) await thief.put(key, "stolen");
+  unblocked = new Promise((resolve) => (unblock = resolve));
+  const puts = Promise.allSettled(keys.map((key) => writer.put(key, "earlier", { signal: AbortSignal.timeout(60_000) })));
+  await Promise.all(keys.map((key) => assert.rejects(writer.delete(key, { signal: AbortSignal.timeout(5000) }), DeletionForcedError)));
+  unblock();
+  await puts;
+  for (const key of keys) assert.equal((await thief.get(key)).value, undefined, key);
+});

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
-import { detachCall, failTask, type OutboxCall, submitMutation } from "../src/client/outbox/call.js";
+import { detachCall, failTask, type OutboxCall, recordForcedDeletion, submitMutation } from "../src/client/outbox/call.js";
 import { finishValueFetch, getCancellationResult, startCancellation } from "../src/client/outbox/cancel.js";
 import { createOutbox, handleEvent, type Outbox } from "../src/client/outbox/outbox.js";
 import { recordConfirmations, recordProgress } from "../src/client/outbox/progress.js";
@@ -332,6 +332,9 @@ class TraceDriver {
         break;
       case "VersionRead":
         recordVersion(outbox, event.getText("key"), event.getNumber("version"));
+        break;
+      case "DeletionForced":
+        recordForcedDeletion(outbox, event.getText("key"));
         break;
       case "ClockSuspended":
         outbox.keyVersions.suspendedAt = outbox.now;

@@ -9,6 +9,7 @@ import { ForceRequest, ForceResponse } from "../protocol/forced.js";
 import { FORMAT_2_NONCE_FLAG, MAX_FORCED_SKIP, type Write } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
+import { createForcedOrderError, recordForcedDeletion } from "./outbox/call.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { DeletionForcedError, DeletionPendingError, UnknownOutcomeError, type WriteStatus } from "./results.js";
 
@@ -31,6 +32,12 @@ interface Enforcement {
   progress: { logId?: Hex; write?: Write; isAcknowledged?: boolean; isFinished?: boolean };
 }
 
+/** Lists the keys whose deletions were forced. Only the puts that are not in the outbox yet keep its earlier elements alive. */
+interface ForcedKey {
+  key?: string;
+  next?: ForcedKey;
+}
+
 type IsDecided = (responses: ForceResponse[], quorum: number) => boolean;
 
 function isPending(responses: ForceResponse[], quorum: number): boolean {
@@ -41,6 +48,7 @@ function isPending(responses: ForceResponse[], quorum: number): boolean {
 /** Gives late deletions to the aggregators, and keeps them from applying over the client's later puts. */
 export class DeletionForcer {
   readonly #running = new Set<Enforcement>();
+  #lastForced: ForcedKey = {};
 
   constructor(
     private readonly context: Context,
@@ -84,13 +92,15 @@ export class DeletionForcer {
   orderPut(key: string): (scope: Scope) => Promise<void> {
     const running = [...this.#running].filter((enforcement) => enforcement.key === key);
     for (const enforcement of running) enforcement.isSuperseded ||= !enforcement.hasSent;
+    const earlier = this.#lastForced;
     return async (scope) => {
       const followsDeletion = this.outbox.core.queues.get(key)?.pendingWrites.at(-1)?.write.tombstone;
-      if (running.length > 0 ? !running.some(({ hasSent }) => hasSent) : !followsDeletion) return;
+      const isDoubtful = running.length > 0 ? running.some(({ hasSent }) => hasSent) : followsDeletion;
       const isDenied: IsDecided = (responses, quorum) => responses.length >= quorum && !isPending(responses, quorum);
       const query = { key, version: 0, operationId: "00".repeat(16), deletion: undefined };
-      while (isPending(...(await this.#askMembers(scope, 0, query, isDenied))))
+      while (isDoubtful && isPending(...(await this.#askMembers(scope, 0, query, isDenied))))
         await scope.sleep(RETRY_INTERVAL_MS).catch(() => Promise.reject(new DeletionPendingError(key)));
+      for (let later = earlier.next; later; later = later.next) if (later.key === key) throw createForcedOrderError(key);
     };
   }
 
@@ -103,7 +113,11 @@ export class DeletionForcer {
       if (enforcement.progress.logId !== network.log.id) enforcement.progress = { logId: network.log.id };
       const { progress } = enforcement;
       const deletion = progress.write;
-      enforcement.hasSent ||= !!deletion;
+      if (deletion && !enforcement.hasSent) {
+        enforcement.hasSent = true;
+        this.#lastForced = this.#lastForced.next = { key };
+        recordForcedDeletion(this.outbox.core, key);
+      }
       const isFinishedAt = (claim: ForceResponse) =>
         deletion
           ? claim.version >= deletion.version

@@ -62,8 +62,8 @@ export class Publisher {
     const submitChange = async (coreCall: OutboxCall) => {
       const mutation = { ...change, operationId, valueHash: value ? await hashValue(value) : ZERO_HASH };
       await this.exchanger.loadSession(scope);
-      await waitForForcedDeletion?.(scope);
       await this.#waitForCapacity(scope, RECORD_OVERHEAD_BYTES + key.length + (value?.length ?? 0));
+      await waitForForcedDeletion?.(scope);
       this.#advanceClock();
       await this.sender.commitEvent(scope, (outbox) => submitMutation(outbox, coreCall, mutation));
       this.sender.interruptResend(key);

@@ -47,6 +47,8 @@ export interface Task extends Mutation {
   submittedAt: number;
   /** Says that the queue's version is from a read by the task's own call. */
   hasRead?: boolean;
+  /** Forbids a version above the known one, whose holder may be that deletion. */
+  precedesForcedDeletion?: boolean;
 }
 
 /** A group of tasks with distinct keys, whose caller waits for their results. */
@@ -133,7 +135,8 @@ export function advanceTask(outbox: Outbox, task: Task, remainingMs: number): vo
   else if (isBacklogged(outbox, task, remainingMs)) {
     const message = `key ${JSON.stringify(task.key)} was not written, because its earlier writes used most of the timeout`;
     failTask(outbox, task, new TallyrodError("unavailable", message));
-  } else if (isNext(outbox, task) && !needsRead(outbox, task)) {
+  } else if (!task.ownWrite && task.precedesForcedDeletion) failTask(outbox, task, createForcedOrderError(task.key));
+  else if (isNext(outbox, task) && !needsRead(outbox, task)) {
     if (meetsCondition(task)) createWrite(outbox, task);
     // Any other condition holds only if a pending write does not apply.
     else if (isConditional && (expectedVersion < queue.version || expectedVersion > getBaseVersion(queue)))
@@ -183,6 +186,18 @@ function createWrite(outbox: Outbox, task: Task): void {
   queue.waitingTasks.shift();
   enqueueWrite(queue, created);
   reopenWrite(outbox, created, queue.version);
+}
+
+/** Takes the fact that the client is about to force a deletion of `key`, which follows every open put of that key. It changes no record. */
+export function recordForcedDeletion(outbox: Outbox, key: string): void {
+  const queue = outbox.queues.get(key);
+  for (const task of queue ? [...queue.waitingTasks, ...queue.pendingWrites.map(({ waitingTask }) => waitingTask)] : [])
+    if (task && task.valueHash !== ZERO_HASH && task.expectedVersion === undefined) task.precedesForcedDeletion = true;
+}
+
+/** Returns the error of an unsigned put that could undo a forced deletion. */
+export function createForcedOrderError(key: string): TallyrodError {
+  return new TallyrodError("unavailable", `key ${JSON.stringify(key)} was not written, because a later deletion of it is forced`);
 }
 
 /** Ends a call without a running request, whose caller stops waiting. Its signed writes stay pending, and its other mutations are never written. */

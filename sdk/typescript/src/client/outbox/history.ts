@@ -42,7 +42,7 @@ function isMissing(history: KeyHistory, version: number): boolean {
 
 /** Reports whether the write may replace any record, because its caller still waits and has set no condition. */
 export function canRetry({ waitingTask, hasMissingHolder }: OwnWrite): boolean {
-  return waitingTask !== undefined && waitingTask.expectedVersion === undefined && !hasMissingHolder;
+  return waitingTask !== undefined && waitingTask.expectedVersion === undefined && !waitingTask.precedesForcedDeletion && !hasMissingHolder;
 }
 
 /** Also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid. */
