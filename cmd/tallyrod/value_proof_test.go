@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
 )
@@ -55,5 +57,18 @@ func TestValueProofShowsOnlyItsValueAndTime(t *testing.T) {
 		if _, err := checkOld(forged); err == nil {
 			t.Errorf("a proof with %s is valid", name)
 		}
+	}
+}
+
+func TestConvictedLogGivesNoValueProof(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	victim, reader := c.openClient("client.yaml", client.Options{}), c.openClient("client.yaml", client.Options{ContinueAfterViolation: true})
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("first")})
+	c.expectItem(victim, "demo/key", 1, "first")
+	c.serveStaleRead(victim)
+	c.waitForStatus(reader, "a conviction", func(status *client.AuditStatus) bool { return status.Progress.Convicted })
+	if _, proof, err := reader.GetWithProof(c.Context(), "demo/key"); proof != nil || !errors.Is(err, client.ErrViolation) {
+		t.Errorf("the proof has %d bytes, with error %v; expected none and %v", len(proof), err, client.ErrViolation)
 	}
 }

@@ -103,7 +103,7 @@ func checkProofFile(genesis *protocol.Genesis, content []byte, expected *expecte
 			return nil, err
 		}
 		return &verifyResult{Valid: true, Value: proven, Explanation: []string{
-			fmt.Sprintf("The value is version %d of key %q, signed by %s, and was still current at %s.", proven.Version, proven.Key, proven.Signer, proven.CurrentAt.Format(time.RFC3339)),
+			fmt.Sprintf("The value is version %d of key %q, signed by %s, and was current at or after %s.", proven.Version, proven.Key, proven.Signer, proven.CurrentAt.Format(time.RFC3339)),
 			fmt.Sprintf("The final verdict of epoch %d calls that log consistent.", proven.Epoch),
 		}}, nil
 	}

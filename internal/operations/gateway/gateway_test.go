@@ -86,7 +86,7 @@ func TestResponses(t *testing.T) {
 			t.Errorf("%+v: response is %d %q with headers %v", test, response.Code, response.Body, header)
 		}
 		if !strings.HasPrefix(header.Get("Cache-Control"), "no-") || header.Get("X-Content-Type-Options") != "nosniff" || !strings.Contains(header.Get("Content-Security-Policy"), "sandbox") ||
-			strings.Contains(header.Get("Content-Type"), "html") && header.Get("Content-Disposition") != "attachment" {
+			(response.Code < 300 || strings.Contains(header.Get("Content-Type"), "html")) && header.Get("Content-Disposition") != "attachment" {
 			t.Errorf("%+v: headers %v allow a stale or sniffed response", test, header)
 		}
 	}

@@ -20,7 +20,7 @@ export interface ExpectedValue {
   maxAgeMs: number;
 }
 
-/** A value that was still current at `currentAt`, by the validators' clocks, in a log that the verdict of `epoch` calls consistent. */
+/** A value that was current at or after `currentAt`, by the validators' clocks, in a log that the verdict of `epoch` calls consistent. */
 export interface ProvenValue {
   version: number;
   signer: Hex;
