@@ -44,7 +44,7 @@ func newBranch(provider *provider, baseSize uint64, state state, onSign func(pro
 }
 
 // applyWrite updates the root and every proof for a write to one of the state's
-// keys. That key and all others must already have a record.
+// keys. That key must already have a record.
 func (s *state) applyWrite(result protocol.ReadResult) {
 	write := result.State.Record
 	keyHash, recordHash, previous := protocol.HashKey(write.Key), write.Hash(), s.results[write.Key].State
@@ -56,6 +56,11 @@ func (s *state) applyWrite(result protocol.ReadResult) {
 		}
 		otherHash := protocol.HashKey(key)
 		splitDepth, subtree := keyHash.CommonPrefixLength(&otherHash), protocol.HashTrieLeaf(&keyHash, &recordHash)
+		if splitDepth >= len(other.State.Siblings) { // The other key is absent, and the written leaf proves that.
+			other.State.Neighbor = &protocol.TrieLeaf{KeyHash: keyHash, RecordHash: recordHash}
+			s.results[key] = other
+			continue
+		}
 		for depth := len(previous.Siblings) - 1; depth > splitDepth; depth-- {
 			children := [2]protocol.Hash{previous.Siblings[depth], previous.Siblings[depth]}
 			children[keyHash.Bit(depth)] = subtree
