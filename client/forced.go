@@ -39,11 +39,11 @@ type enforcer struct {
 
 // submitAndEnforce is submitMutations that forces the unconditional deletions which are late or fail.
 func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
-	enforcers, err := c.registerEnforcers(ctx, mutations)
+	enforcers, turn, err := c.registerEnforcers(ctx, mutations)
 	if err != nil {
 		return slices.Repeat([]outbox.Result{{Err: err}}, len(mutations)), err
 	} else if len(enforcers) == 0 {
-		return c.submitMutations(ctx, mutations)
+		return c.submitMutations(ctx, turn)
 	}
 	defer c.unregisterEnforcers(enforcers)
 	runAll := func(run func(index int, e *enforcer)) {
@@ -62,7 +62,7 @@ func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutati
 		defer close(isDone)
 		runAll(func(_ int, e *enforcer) { c.runEnforcer(runningCtx, e, enforcement.Acknowledged, -1) })
 	})
-	results, cause = c.submitMutations(ctx, mutations)
+	results, cause = c.submitMutations(ctx, turn)
 	if cancel(); !timer.Stop() {
 		<-isDone
 	} else if !slices.ContainsFunc(results, func(result outbox.Result) bool { return result.Err != nil }) {
@@ -74,11 +74,12 @@ func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutati
 	return results, cause
 }
 
-// registerEnforcers returns one for each unconditional deletion, by its index.
+// registerEnforcers returns one for each unconditional deletion, by its index, and the turn of the call.
 // It first waits for any forced deletion that could otherwise apply over one of the puts.
-func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutation) (enforcers map[int]*enforcer, err error) {
+func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutation) (enforcers map[int]*enforcer, turn *writeTurn, err error) {
 	var doubtfulKeys []string
 	c.changeOutbox(func(o *outboxDriver) {
+		turn = o.turns.addTurn(mutations)
 		for index := range mutations {
 			mutation, running := &mutations[index], c.outbox.enforcers[mutations[index].Key]
 			if mutation.ValueHash.IsZero() && !mutation.IsConditional {
@@ -102,10 +103,11 @@ func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutat
 	for _, key := range doubtfulKeys {
 		if err := c.awaitForcedDeletion(ctx, key); err != nil {
 			c.unregisterEnforcers(enforcers)
-			return nil, err
+			c.changeOutbox(func(o *outboxDriver) { o.turns.removeTurn(turn) })
+			return nil, nil, err
 		}
 	}
-	return enforcers, nil
+	return enforcers, turn, nil
 }
 
 func (c *Client) unregisterEnforcers(enforcers map[int]*enforcer) {
@@ -155,6 +157,7 @@ func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcemen
 			isStopped = e.isSuperseded || c.closed
 			if !e.hasSent && !isStopped && e.deletion.State != enforcement.Unsent {
 				e.hasSent = true
+				o.turns.recordForcedDeletion(e.mutation.Key)
 				c.handleOutboxEvent(outbox.DeletionForced{Key: e.mutation.Key})
 			}
 		})

@@ -21,6 +21,7 @@ type outboxDriver struct {
 	lastCallID outbox.CallID
 	// enforcers has those of the running deletions, by key.
 	enforcers map[string][]*enforcer
+	turns     turnQueues
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
 	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
@@ -51,7 +52,7 @@ func (c *Client) createOutbox() {
 	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
-	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, enforcers: map[string][]*enforcer{}, uptimeOrigin: c.readUptimeOrigin()}
+	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, enforcers: map[string][]*enforcer{}, turns: turnQueues{}, uptimeOrigin: c.readUptimeOrigin()}
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.

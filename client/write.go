@@ -88,7 +88,8 @@ func generateOperationID() protocol.OperationID {
 }
 
 // submitMutations runs one call of the outbox. cause is the error that ended it, or nil.
-func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
+func (c *Client) submitMutations(ctx context.Context, turn *writeTurn) (results []outbox.Result, cause error) {
+	mutations := turn.mutations
 	submit, valueBytes := outbox.Submit{Mutations: mutations, RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}, 0
 	submit.SkipsConfirmation = c.getPolicy(ctx) == ConfirmationBackground
 	for index := range mutations {
@@ -101,7 +102,11 @@ func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutatio
 	if c.waitForCapacity(call.ctx, mutations); call.ctx.Err() == nil {
 		_, call.startErr = c.beginOperation(call.ctx)
 	}
+	if call.startErr == nil {
+		turn.waitUntilFirst(call.ctx)
+	}
 	return c.runOutboxCall(call, func() outbox.Event {
+		c.outbox.turns.removeTurn(turn)
 		c.detectSuspension()
 		submit.Call = call.id
 		return submit

@@ -13,4 +13,7 @@ Found by an independent, model-run test, in both SDKs. A run with two writers an
 | End the earlier puts when a response shows the deletion | No response need show it: a later record hides it, and the outbox forgets an unsigned deletion when its call ends |
 | Cancel their calls | A batch has other keys, and each signed put would end with an unknown outcome |
 
+**A second path.** A Go call can wait before it enters the outbox: for a successor log, for capacity, or for an earlier forced deletion. Later calls overtook it there, deletions included. In one run across an upgrade and a migration, 541 of 21,005 calls applied after one that had started at least 0.3 s later.
+Calls now enter in the order in which they started, for each key, as they did in TypeScript. In both SDKs the mark also reaches the puts that wait there.
+
 The simulator's forced deletions bypass the outbox, so it could not find this and has no mutant for it.

@@ -154,3 +154,34 @@ func TestRunningPutDoesNotUndoItsClientsLaterForcedDeletion(t *testing.T) {
 		}
 	}
 }
+
+// The puts wait outside the outbox for the first deletion, and a deletion does not.
+func TestOverlappingWritesBehindAForcedDeletionKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	writer := c.openClient("client.yaml", client.Options{})
+	_, err := writer.Put(t.Context(), "demo/key", []byte("first"))
+	c.expectNoError(err)
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	if _, err := writer.Delete(ctx, "demo/key"); !errors.Is(err, client.ErrDeletionForced) {
+		t.Fatalf("the first deletion returned %v", err)
+	}
+	var calls sync.WaitGroup
+	for _, mutation := range []client.Mutation{{Key: "demo/key", Value: []byte("earlier")}, {Key: "demo/key", Delete: true}} {
+		calls.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+			defer cancel()
+			if err := writer.WriteBatch(ctx, []client.Mutation{mutation})[0].Err; err != nil && mutation.Delete {
+				t.Errorf("the second deletion returned %v", err)
+			}
+		})
+		time.Sleep(500 * time.Millisecond) // An unsigned write shows no state to wait for.
+	}
+	c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	calls.Wait()
+	if item := c.readItem(writer, "demo/key"); item.Found {
+		t.Errorf("the key has the value %q after its deletion", item.Value)
+	}
+}

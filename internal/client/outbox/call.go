@@ -46,8 +46,6 @@ type task struct {
 	submittedAt    time.Duration
 	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
-	// precedesForcedDeletion forbids a version above the known one, whose holder may be that deletion.
-	precedesForcedDeletion bool
 }
 
 // CountSubmittable returns how many of the leading mutations may share a call and still take effect in order; at least one
@@ -170,13 +168,12 @@ func (o *Outbox) createWrite(t *task) {
 
 func (e DeletionForced) apply(o *Outbox) {
 	queue := o.changeQueue(e.Key)
-	tasks := slices.Clone(queue.waiting)
-	for _, pending := range queue.pending {
-		tasks = append(tasks, pending.task)
+	for _, t := range queue.waiting {
+		t.RecordForcedDeletion()
 	}
-	for _, t := range tasks {
-		if t != nil && !t.ValueHash.IsZero() && !t.IsConditional {
-			t.precedesForcedDeletion = true
+	for _, pending := range queue.pending {
+		if pending.task != nil {
+			pending.task.RecordForcedDeletion()
 		}
 	}
 }

@@ -34,6 +34,13 @@ type Mutation struct {
 	// IsConditional applies the change only if the key's version is ExpectedVersion.
 	IsConditional   bool
 	ExpectedVersion uint64
+	// precedesForcedDeletion forbids a version above the known one, whose holder may be that deletion.
+	precedesForcedDeletion bool
+}
+
+// RecordForcedDeletion takes the fact that the client forces a later deletion of the key. Only an unconditional put could undo that.
+func (m *Mutation) RecordForcedDeletion() {
+	m.precedesForcedDeletion = !m.ValueHash.IsZero() && !m.IsConditional
 }
 
 // Submit starts a call that puts each mutation behind the unresolved writes of its key. See CountSubmittable.
