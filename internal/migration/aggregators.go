@@ -85,10 +85,10 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 		if err == nil && status.Log != logID {
 			err = fmt.Errorf("it audits log %s; expected %s", status.Log, logID)
 		}
-		return status.IsRecovered, err
+		return status.IsRecovered && !status.IsCatchingUp, err
 	})
 	if err != nil && status.Log == logID {
-		return fmt.Errorf("it has not recovered its views from its peers: %w", err)
+		return fmt.Errorf("it has not recovered its views and its log from its peers: %w", err)
 	}
 	return err
 }

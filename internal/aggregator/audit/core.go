@@ -114,6 +114,7 @@ type Core struct {
 	suspension suspensionState
 	header     header
 	handover   handover
+	newDisk    newDisk
 	views      []*view    // ascending by size, then by root
 	segments   []*segment // ascending by epoch
 	bundles    []*protocol.Bundle
@@ -164,6 +165,10 @@ func New(config Config, stored []effect.Write) (*Core, error) {
 	if err := c.restore(stored); err != nil {
 		return nil, err
 	}
+	if len(stored) == 0 || c.log.Size == 0 {
+		c.newDisk.isCatchingUp = true
+		c.putValue(string(kindNewDisk), &c.newDisk)
+	}
 	return c, nil
 }
 
@@ -179,6 +184,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.repeatCommitmentRequest()
 	c.updateConfirmations()
 	c.updateDeletions()
+	c.updateNewDisk()
 	c.requestLastConfirmation()
 }
 
@@ -217,7 +223,9 @@ func isAbsent(err error) bool {
 
 // Status is a snapshot of a Core for monitoring.
 type Status struct {
-	IsRecovered         bool   `json:"recovered"`
+	IsRecovered bool `json:"recovered"`
+	// IsCatchingUp says that the node started with an empty disk, and gives no last head yet.
+	IsCatchingUp        bool   `json:"catching_up,omitempty"`
 	AcknowledgmentEpoch uint64 `json:"acknowledgment_epoch"`
 	// OpenViewCount counts unknown and conflicting views in memory.
 	OpenViewCount int `json:"open_views"`
@@ -248,7 +256,7 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
-		ActiveSequence: c.handover.sequence, ForcedDeletionCount: len(c.forced.valid), WithheldKey: c.findDueKey(),
+		ActiveSequence: c.handover.sequence, ForcedDeletionCount: len(c.forced.valid), WithheldKey: c.findDueKey(), IsCatchingUp: c.newDisk.isCatchingUp,
 	}
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis

@@ -55,7 +55,7 @@ func (c *Core) findReadSuspension(membership *Membership) Suspension {
 		return SuspensionRetired
 	case !c.hasTakenOver(membership):
 		return SuspensionHandover
-	case c.lacksRetainedHead(), !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership):
+	case c.lacksRetainedHead(), !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership.Group):
 		return SuspensionMissingView
 	case c.lacksValues(membership):
 		return SuspensionMissingValue
@@ -65,8 +65,8 @@ func (c *Core) findReadSuspension(membership *Membership) Suspension {
 
 // containsEveryPeerHead stands for hasCaughtUp after a conviction, when a conflicting view may be that of a victim or a confirmed one.
 // The heads of 2f peers are too few, because one of them may have lost its disk too and replayed the same wrong branch.
-func (c *Core) containsEveryPeerHead(membership *Membership) bool {
-	return !slices.ContainsFunc(membership.Group, func(member protocol.Endpoint) bool {
+func (c *Core) containsEveryPeerHead(group protocol.AggregatorGroup) bool {
+	return !slices.ContainsFunc(group, func(member protocol.Endpoint) bool {
 		head := c.peerHeads.heads[member.PublicKey]
 		return member.PublicKey != c.self && (head == nil || !c.peerHeads.isContained(head))
 	})

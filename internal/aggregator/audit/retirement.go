@@ -32,14 +32,14 @@ func (c *Core) markRetired() {
 	}
 }
 
-// Retire ends cosigning permanently if sealed passes checkRetirement. A recovered node also returns
+// Retire ends cosigning permanently if sealed passes checkRetirement. A node that passes checkLastHead also returns
 // its last head. One outside group 0 signs as member 0: until a handover is complete, only replaced members know what they confirmed.
 func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 	if err := c.checkRetirement(sealed); err != nil {
 		return nil, err
 	}
 	c.markRetired()
-	if err := c.checkRecovery(); err != nil {
+	if err := c.checkLastHead(); err != nil {
 		return nil, err
 	}
 	membership, err := c.GetMembership()

@@ -19,6 +19,7 @@ const (
 	kindDeletion     = 'd'
 	kindHeader       = 'h'
 	kindHandover     = 'k'
+	kindNewDisk      = 'n'
 	kindCosignatures = 'q'
 	kindSegment      = 's'
 	kindStartVotes   = 't' // of earlier releases; ignored
@@ -129,6 +130,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = &c.suspension
 	case kindHandover:
 		value = &c.handover
+	case kindNewDisk:
+		value = &c.newDisk
 	case kindCosignatures:
 		value = c.confirmations
 	case kindView:

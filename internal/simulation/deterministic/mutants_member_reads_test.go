@@ -10,7 +10,7 @@ var memberReadMutants = map[string]mutant{
 		{memberReadProtocolPath, "len(agreeing) >= g.Group.Quorum()", "len(agreeing) >= 2"}, {memberReadProtocolPath, "memberCount >= g.Group.Quorum()", "memberCount >= 2"},
 	}},
 	"member read ignores the record": {Confirmation, []patch{{memberReadProtocolPath, " && left.RecordHash == right.RecordHash", ""}}},
-	"member read with 2f peer heads": {Confirmation, []patch{{memberReadCorePath, "!c.containsEveryPeerHead(membership)", "!c.hasRecoveredHeads()"}}},
+	"member read with 2f peer heads": {Confirmation, []patch{{memberReadCorePath, "!c.containsEveryPeerHead(membership.Group)", "!c.hasRecoveredHeads()"}}},
 }
 
 var memberReadCheatMutants = map[string]mutant{

@@ -1,0 +1,78 @@
+package audit_test
+
+import (
+	"errors"
+	"maps"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// countSideLastHeads lets members 0 to 2 confirm a write. Members 1 and 2 then lose their disks, one after the other, and replay
+// the side branch of member 3. It returns how many of members 1 to 3 give a last head, all of which lack the write.
+func countSideLastHeads(t *testing.T, restoresOldDisk bool) (headCount int) {
+	c := newCluster(t, 0)
+	confirmed, side, oldLog := c.server.Fork(), c.server.Fork(), c.server.Fork()
+	oldDisks := []map[string][]byte{maps.Clone(c.members[1].disk), maps.Clone(c.members[2].disk)}
+	writeKey(confirmed, "key", "confirmed")
+	writeKey(side, "key", "side")
+	c.setReplayStopped(true)
+	for _, m := range c.members[:3] {
+		m.log.replayFrom(confirmed)
+		if cosignature, cause := m.core.Cosign(); cosignature == nil || cosignature.Head.Size != confirmed.Size() {
+			t.Fatalf("the cosignature is %+v with suspension %q; expected size %d", cosignature, cause, confirmed.Size())
+		}
+	}
+	c.members[3].log.replayFrom(side)
+	for index, m := range c.members[1:3] {
+		if m.log, m.disk = new(memoryLog), map[string][]byte{}; restoresOldDisk {
+			m.disk = oldDisks[index]
+			m.log.replayFrom(oldLog)
+		}
+		c.startMember(m)
+		m.log.replayFrom(side)
+		c.runBlocks(2)
+	}
+	c.restartMembers()
+	c.runBlocks(2)
+	for _, m := range c.members[1:] {
+		if _, err := m.core.Retire(c.sealRetirement("owner")); err == nil {
+			headCount++
+		} else if !protocol.HasCode(err, protocol.CodeUnavailable) {
+			t.Fatal(err)
+		}
+	}
+	return headCount
+}
+
+func TestWipedMembersOnASideBranchGiveNoLastHead(t *testing.T) {
+	if headCount := countSideLastHeads(t, false); headCount != 1 {
+		t.Fatalf("%d last heads lack the confirmed write; expected 1", headCount)
+	}
+}
+
+func TestRestoredMembersOnASideBranchGiveNoLastHead(t *testing.T) {
+	var err error
+	if countSideLastHeads(t, true) == 3 {
+		err = errors.New("2f+1 last heads lack the confirmed write")
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+func TestWipedMemberGivesItsLastHeadOnceItHasCaughtUp(t *testing.T) {
+	c := newCluster(t, 0)
+	m := c.members[0]
+	m.log, m.disk, m.isReplayStopped, c.members[3].core = new(memoryLog), map[string][]byte{}, true, nil
+	c.startMember(m)
+	c.runBlocks(2)
+	if last, err := m.core.Retire(c.sealRetirement("owner")); !protocol.HasCode(err, protocol.CodeUnavailable) || !m.core.GetStatus().IsCatchingUp {
+		t.Fatalf("an empty log gives the last head %+v with error %v; expected CodeUnavailable", last, err)
+	}
+	m.isReplayStopped = false
+	c.runBlocks(1)
+	last, err := m.core.Retire(c.sealRetirement("owner"))
+	if err != nil || last.Head != c.server.Checkpoint().TreeHead || m.core.GetStatus().IsCatchingUp {
+		t.Fatalf("the last head is %+v with error %v; expected size %d", last, err, c.server.Size())
+	}
+}
