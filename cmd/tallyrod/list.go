@@ -30,7 +30,7 @@ That needs the records of the whole directory, without their values, whatever PR
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		records, err := listRecords(command, flags.configPath, func(record *protocol.Write) bool {
+		records, err := listRecords(command, flags.configPath, nil, func(record *protocol.Write) bool {
 			return !record.Tombstone && strings.HasPrefix(record.Key, arguments[0])
 		})
 		if err != nil {
@@ -41,11 +41,21 @@ That needs the records of the whole directory, without their values, whatever PR
 	return command
 }
 
-// listRecords returns the selected records of one verified state, in key order.
-func listRecords(command *cobra.Command, configPath string, isSelected func(*protocol.Write) bool) (records []protocol.Write, err error) {
+// listRecords returns the selected records of one verified state, in key order. It extends the head of earlierRead, unless that is nil.
+func listRecords(command *cobra.Command, configPath string, earlierRead *client.Item, isSelected func(*protocol.Write) bool) (records []protocol.Write, err error) {
 	err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
-		_, stopNotices := startWaitNotices(command, "a verified listing of the directory")
+		setAwaited, stopNotices := startWaitNotices(command, "a final commitment; 'tallyrod status' names who delays it")
 		defer stopNotices()
+		if earlierRead != nil {
+			if _, err := remote.WaitUntil(command.Context(), func(view *mirror.LedgerView) bool {
+				log := view.Final.LatestLog()
+				generation := log.Descriptor().Generation
+				return generation > earlierRead.Generation || (generation == earlierRead.Generation && log.Progress.Saved.Size >= earlierRead.Head.Size)
+			}); err != nil {
+				return err
+			}
+		}
+		setAwaited("a verified listing of the directory")
 		return transfer.ListRecords(command.Context(), remote, func(record *protocol.WriteWithValue) error {
 			if isSelected(&record.Write) {
 				records = append(records, record.Write)

@@ -31,12 +31,14 @@ func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 		if *isDryRun && !*deletesRecords {
 			return newUsageError("--dry-run needs --delete-records")
 		}
+		var revocation *client.Item
 		if !*isDryRun {
-			if err := revokePublisher(command, *flags, name, *deletesRecords); err != nil || !*deletesRecords {
+			var err error
+			if revocation, err = revokePublisher(command, *flags, name, *deletesRecords); err != nil || !*deletesRecords {
 				return err
 			}
 		}
-		records, err := listSignedRecords(command, flags, name, !*isDryRun)
+		records, err := listSignedRecords(command, flags, name, revocation)
 		if err != nil {
 			return err
 		}
@@ -56,35 +58,57 @@ func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 	}
 }
 
-// revokePublisher waits for the saved state if a listing follows, since that has only the saved writes for certain.
-func revokePublisher(command *cobra.Command, flags writeFlags, name string, precedesListing bool) error {
+// revokePublisher returns a confirmed read of the revocation if a listing follows.
+func revokePublisher(command *cobra.Command, flags writeFlags, name string, precedesListing bool) (revocation *client.Item, err error) {
 	if flags.isRevocation = true; precedesListing && flags.wait == string(client.WriteReceipted) {
 		flags.wait = string(client.WriteSaved)
 	}
-	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-		if precedesListing && isRevoked(ctx, c, name) {
+	err = flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+		if !precedesListing {
+			return newWriteResults(c.RevokePublisher(ctx, name))
+		}
+		// A second revocation on a successor log would hide the version of the last registration.
+		lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
+		defer cancel()
+		if revocation, _ = readRevocation(lookupCtx, c, name); revocation != nil {
 			return nil
 		}
 		status, err := c.RevokePublisher(ctx, name)
-		if precedesListing && errors.Is(err, client.ErrNotFound) {
-			return nil // The listing shows whether an earlier run has revoked it.
+		if errors.Is(err, client.ErrNotFound) {
+			return nil
+		} else if err == nil {
+			revocation, _ = readRevocation(ctx, c, name) // The commitment that saves the revocation then usually covers this read too.
 		}
 		return newWriteResults(status, err)
 	})
+	if err == nil && precedesListing && revocation == nil {
+		err = flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
+			revocation, err = readRevocation(ctx, c, name)
+			return err
+		})
+	}
+	return revocation, err
 }
 
-// isRevoked prevents a second revocation on a successor log, which would hide the version of the last registration.
-func isRevoked(ctx context.Context, c *client.Client, name string) bool {
-	ctx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
-	defer cancel()
-	item, err := c.GetIfChanged(ctx, protocol.RegistrationPrefix+name, protocol.AnyVersion)
-	return err == nil && item.Confirmed && !item.Found && item.Version > 0
+// readRevocation returns an error unless a confirmed head of the provider's log has the revocation of publisher name.
+func readRevocation(ctx context.Context, c *client.Client, name string) (*client.Item, error) {
+	item, err := c.GetIfChanged(client.WithConfirmation(ctx, client.ConfirmationRequire), protocol.RegistrationPrefix+name, protocol.AnyVersion)
+	switch {
+	case err != nil:
+		return nil, err
+	case item.Version == 0:
+		return nil, fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, name)
+	case item.Found || item.FromAggregators:
+		return nil, fmt.Errorf("no record was deleted, because the provider does not show the revocation of publisher %q; run the command again", name)
+	}
+	return &item, nil
 }
 
 // listSignedRecords returns the current records under name, tombstones included, of the last key that was registered for it.
-func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, mustBeRevoked bool) ([]protocol.Write, error) {
+// It waits until revocation, unless that is nil, is saved. An unsaved listing may be older, or of a branch without the key's last writes.
+func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, revocation *client.Item) ([]protocol.Write, error) {
 	var registration protocol.Write
-	records, err := listRecords(command, flags.configPath, func(record *protocol.Write) bool {
+	records, err := listRecords(command, flags.configPath, revocation, func(record *protocol.Write) bool {
 		if record.Key == protocol.RegistrationPrefix+name {
 			registration = *record
 		}
@@ -95,7 +119,7 @@ func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, m
 		return nil, err
 	case registration.Version == 0:
 		return nil, fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, name)
-	case mustBeRevoked && !registration.Tombstone:
+	case revocation != nil && (!registration.Tombstone || registration.Version < revocation.Version):
 		return nil, fmt.Errorf("no record was deleted, because the listing lacks the revocation of publisher %q; run the command again", name)
 	}
 	signerHash := registration.ValueHash

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
@@ -55,4 +57,30 @@ func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
 	c.runWithCode(0, "restored", "put demo/removed --config owner.yaml --wait saved")
 	c.expectContains(c.runCommand(revoke), "0 keys deleted")
 	expectOutput("list demo/", "demo/earlier", "demo/owned", "demo/removed")
+}
+
+func TestRecordsAreListedOnlyAfterAnEarlierRevocationIsSaved(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "forged", "put demo/key --wait saved") // The next commitment is then almost an epoch away.
+	c.runCommand("publisher revoke demo --config owner.yaml --wait receipted")
+	c.expectContains(c.runCommand("publisher revoke demo --config owner.yaml --wait receipted --delete-records"), "1 keys deleted")
+	c.expectContains(c.runCommand("status _publishers/demo --config owner.yaml"), "version 2: saved")
+}
+
+func TestRecordsAreDeletedAfterTwoRevocationsAndAMigration(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "forged", "put demo/key")
+	c.runCommand("publisher revoke demo --config owner.yaml --wait receipted")
+	c.runCommand("delete _publishers/demo --config owner.yaml --wait saved")
+	c.killNodes(deployment.RoleServer)
+	c.describeSuccessor()
+	c.startSuccessor("")
+	c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key")
+	output, err := c.newCommand("publisher revoke demo --config owner.yaml --delete-records --state-directory other").CombinedOutput()
+	if err != nil {
+		c.expectContains(string(output), "before its revocation is unknown")
+	}
+	testutil.ExpectFailure(t, err)
 }
