@@ -102,6 +102,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 	}
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
+	var memberErr error
 	for {
 		providerErr := c.readUntilOutage(ctx, queries, items)
 		isProviderFailure := errors.Is(providerErr, ErrUnavailable) || errors.Is(providerErr, ErrViolation) || errors.Is(providerErr, ErrRejected)
@@ -113,8 +114,11 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 		if err == nil || errors.Is(err, ErrDeletionPending) || errors.Is(err, ErrClosed) || protocol.HasCode(err, protocol.CodeTooLarge) {
 			return err
 		}
+		if ctx.Err() == nil || memberErr == nil { // An attempt that the deadline has ended says less than the previous one.
+			memberErr = err
+		}
 		if wait.Sleep(ctx, memberRetryInterval) != nil {
-			return fmt.Errorf("%w; the fallback failed too: %w: %w", providerErr, err, ctx.Err())
+			return fmt.Errorf("%w; the fallback failed too: %w: %w", providerErr, memberErr, ctx.Err())
 		}
 	}
 }

@@ -38,12 +38,14 @@ export class FallbackReader {
       this.#probedKey = getElement(queries, 0).key;
       void this.#probeProvider();
     };
+    const isAborted = () => scope.signal.aborted;
+    let memberError: unknown;
     for (;;) {
       let providerError: unknown;
       try {
         return await this.#readUntilOutage(call, queries, startProbe);
       } catch (error) {
-        if (scope.signal.aborted || !(["unavailable", "violation", "rejected"] as const).some((code) => hasCode(error, code))) throw error;
+        if (isAborted() || !(["unavailable", "violation", "rejected"] as const).some((code) => hasCode(error, code))) throw error;
         providerError = error;
       }
       startProbe();
@@ -54,9 +56,11 @@ export class FallbackReader {
       } catch (error) {
         if (error instanceof DeletionPendingError || getHttpStatus(error) === TOO_LARGE_STATUS) throw error;
         this.#failureCount = failureCount + 1;
+        // An attempt that the deadline has ended says less than the previous one.
+        memberError = isAborted() ? (memberError ?? error) : error;
         await scope.sleep(RETRY_INTERVAL_MS).catch((reason: unknown) => {
           if (!hasCode(reason, "unavailable")) throw reason;
-          const message = `${describeError(providerError)}; the fallback failed too: ${describeError(error)}`;
+          const message = `${describeError(providerError)}; the fallback failed too: ${describeError(memberError)}`;
           throw new TallyrodError("unavailable", message, { cause: providerError });
         });
       }
