@@ -40,7 +40,7 @@ The last head signs every deletion that no confirmed head has applied, and not o
 ## When to switch
 
 Racing each slow read against the aggregators would abandon every download that takes over a second. A probe for the record alone tells a slow transfer from a silent provider, and one probe serves all reads.
-A provider that answers the probe and withholds only the value still fails that read.
+A provider that answers the probe and withholds only the value still fails that read. An independent, model-run test reproduced that only in TypeScript: a Go client's probe never reached a proxy that was still sending the value, timed out, and moved the read to the aggregators after 2 s.
 
 ## Numbers
 

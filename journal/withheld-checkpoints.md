@@ -35,7 +35,10 @@ No conflicting head is confirmed. A faulty member that shows its cosignature onl
 Withholding `ok` only delays a verdict. `overdue` needs more, or two fast members and one that joins them would make slow links `unverified`: a peer's cosignature must be outside the member's log.
 Otherwise the peers fetch the entries and cosign them, and the head becomes due as a confirmed one.
 
-Two limits are inherent, because a faulty member can imitate an honest one that never cosigned the head:
+An independent, model-run test showed that this guard stops only a member that merely reports `overdue`: a faulty one can cosign an invented head itself, and with one slow member an honest provider is `unverified`.
+To the two fast members, that looks like an honest member on another branch and a faulty one that pretends to be slow. Requiring f+1 such cosignatures would leave that cheat without a verdict, and a signed proposal proves nothing, since an honest provider may abandon it. It stays a known issue.
+
+Two further limits are inherent, because a faulty member can imitate an honest one that never cosigned the head:
 
 - A restore that splits four members two against two looks like this cheat. That log confirms nothing any more, and its epochs are `unverified`.
 - After a retirement, a head with f+1 visible cosignatures may or may not be confirmed. The verdict may omit it; the migration takes it from the last heads.

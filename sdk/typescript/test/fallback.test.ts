@@ -8,6 +8,7 @@ import { decode, encode } from "../src/protocol/codec.js";
 import { findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
 import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
+import { expectFailure } from "./expected-failure.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
@@ -68,6 +69,17 @@ test("reads outlast a silent provider and one faulty aggregator, and name their 
   await assert.rejects(reader.get("demo/key", { signal: AbortSignal.timeout(500) }), { code: "unavailable", message: /invalid signature/ });
   [isSilent, faultyMembers] = [false, []];
   await waitUntil("a read from the provider", async () => !(await reader.get("demo/key")).fromAggregators);
+});
+
+test("a read outlasts a provider that answers probes and withholds the value", async (context) => {
+  const writer = await openTestClient(context, devnet, { confirmation: "require" });
+  await writer.put("demo/withheld", "large".repeat(20_000));
+  const transport = interceptRequests(async (request, forward) => {
+    const response = await forward();
+    return response.length < 100_000 || request.url.endsWith("/v1/member-read") ? response : waitForAbort(request);
+  });
+  const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+  await expectFailure(() => assert.doesNotReject(reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })));
 });
 
 test("an unknown fallback is refused", async () => {
