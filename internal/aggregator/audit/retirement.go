@@ -22,7 +22,7 @@ func (c *Core) checkRetirement(sealed []byte) error {
 	if err := c.tip.GetOwnerPolicy().CheckTransaction(transaction, log.Cache); err != nil {
 		return protocol.Errorf(protocol.CodeForbidden, "%v", err)
 	}
-	return nil
+	return c.checkPolicyIsCurrent()
 }
 
 func (c *Core) markRetired() {
