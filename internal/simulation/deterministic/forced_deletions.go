@@ -29,9 +29,7 @@ const (
 
 	// The delay is stated here, not imported, so that the checks notice a change to the production value.
 	forcedDelayMillis = 5000
-	// floodMillis is short, because an outbox on a copied store needs one read for each forced deletion of its key.
-	floodMillis   = 3 * forcedDelayMillis
-	partitionSlot = epochBlocks + 6
+	partitionSlot     = epochBlocks + 6
 )
 
 var forcingModes = []forcingMode{forcingLostHolders, forcingFlood, forcingCensorship, forcingPartition, forcingOutages}
@@ -105,7 +103,7 @@ func (d *deleter) tick() {
 			}
 		}
 	}
-	isDue := map[forcingMode]bool{forcingFlood: w.nowMillis < floodMillis-forcedDelayMillis, forcingOutages: w.step%20 == 0, forcingPartition: w.step%100 == 0}[mode]
+	isDue := map[forcingMode]bool{forcingFlood: true, forcingOutages: w.step%20 == 0, forcingPartition: w.step%100 == 0}[mode]
 	if d.running == nil && (isDue || (mode.isCensoring() && w.getSlot() >= w.plan.cheatSlot && len(d.acknowledged) == 0)) {
 		random := w.drawHash()
 		d.running = &enforcement.Deletion{Log: w.identity, Key: recordKey, SigningKey: ownerKey, IsOwner: true, OperationID: protocol.OperationID(random[:]), Random: w.random}
@@ -182,7 +180,7 @@ func (d *deleter) recordAcknowledgment(version uint64) {
 
 // inventDeletions returns what the faulty member and a colluding signer send in a flood: valid deletions, and forged ones.
 func (w *world) inventDeletions() (deletions []protocol.Write) {
-	if w.plan.forcing != forcingFlood || w.nowMillis >= floodMillis || !w.drawChance(0.3) {
+	if w.plan.forcing != forcingFlood || w.faults.hasEnded || !w.drawChance(0.3) {
 		return nil
 	}
 	for range 4 {

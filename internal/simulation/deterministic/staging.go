@@ -147,8 +147,9 @@ func (r *serverReplica) stageWrites(request *serverRequest, index int) {
 	}
 	respond := request.respond
 	request.respond = func(receipt wire.Message, err error) {
-		if err == nil && receipt.(*protocol.WriteResponse).Results[index].Holder == nil {
-			receipt, err = nil, protocol.Errorf(protocol.CodeUnavailable, "the write may have lacked a valid certificate")
+		// As in production, only this write is refused, so that the response keeps the holders of the others.
+		if response, isAnswered := receipt.(*protocol.WriteResponse); isAnswered && err == nil && response.Results[index].Holder == nil {
+			response.Results[index].Refusal = &protocol.Refusal{Error: protocol.Error{Code: protocol.CodeUnavailable, Message: "the write may have lacked a valid certificate"}}
 		}
 		respond(receipt, err)
 	}
