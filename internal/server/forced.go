@@ -40,7 +40,11 @@ func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []proto
 // recordDeletions precedes the application of writes. A forced deletion that ends an outage of
 // confirmations would also confirm the held reads before it, which may return the deleted record.
 func (f *confirmer) recordDeletions(writes []protocol.WriteWithValue) {
-	if slices.ContainsFunc(writes, func(next protocol.WriteWithValue) bool { return next.Write.IsForced }) && !f.getStatus().HasQuorum {
-		f.forcer.minAnsweredSize.Store(f.replica.store.Size() + 1)
+	if slices.ContainsFunc(writes, func(next protocol.WriteWithValue) bool { return next.Write.IsForced }) {
+		f.update(func(core *cosigningCore, _ time.Duration) {
+			if core.IsOverdue() {
+				f.forcer.minAnsweredSize.Store(f.replica.store.Size() + 1)
+			}
+		})
 	}
 }

@@ -196,6 +196,10 @@ func (c *Core[Held]) releaseIfDue(next hold[Held]) (isReleased bool) {
 // GetCosignatures returns what a Hold for size would be released with at once, or nil.
 func (c *Core[Held]) GetCosignatures(size uint64) []protocol.Cosignature { return c.findQuorum(size) }
 
+// IsOverdue reports whether a head has missed its confirmation, and no quorum that this replica's log contains has made up for it.
+// Unlike Status.HasQuorum, it stays set on a follower that receives cosignatures before it applies their entries.
+func (c *Core[Held]) IsOverdue() bool { return c.overdueSize > 0 && c.findQuorum(c.overdueSize) == nil }
+
 // Tick drives all timeouts.
 func (c *Core[Held]) Tick(now time.Duration) {
 	c.now = now
