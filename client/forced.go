@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ const (
 	forceRetryInterval = 250 * time.Millisecond
 	// maxFinalForceRounds bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations.
 	maxFinalForceRounds = 4
+	// maxActiveEnforcers bounds the deletions that a client offers to the members at once, besides revocations of publishers.
+	// Each one that was offered must apply before its call returns, and a member takes only 64 of a publisher in 4 s.
+	maxActiveEnforcers = 16
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
 )
@@ -60,7 +64,7 @@ func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutati
 	runningCtx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(delay, func() {
 		defer close(isDone)
-		runAll(func(_ int, e *enforcer) { c.runEnforcer(runningCtx, e, enforcement.Acknowledged, -1) })
+		runAll(func(_ int, e *enforcer) { c.offerDeletion(runningCtx, e, -1) })
 	})
 	results, cause = c.submitMutations(ctx, turn)
 	if cancel(); !timer.Stop() {
@@ -139,6 +143,19 @@ func (c *Client) awaitForcedDeletion(ctx context.Context, key string) error {
 	}
 }
 
+// offerDeletion waits for a slot, and makes rounds until the members have acknowledged the deletion.
+func (c *Client) offerDeletion(ctx context.Context, e *enforcer, roundCount int) {
+	if e.deletion.State < enforcement.Acknowledged && !strings.HasPrefix(e.mutation.Key, protocol.RegistrationPrefix) {
+		select {
+		case c.outbox.enforcerSlots <- struct{}{}:
+			defer func() { <-c.outbox.enforcerSlots }()
+		case <-ctx.Done():
+			return
+		}
+	}
+	c.runEnforcer(ctx, e, enforcement.Acknowledged, roundCount)
+}
+
 // runEnforcer makes rounds until the deletion has reached target. A negative roundCount sets no limit.
 func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcement.State, roundCount int) {
 	for ; e.deletion.State < target && roundCount != 0 && ctx.Err() == nil; roundCount-- {
@@ -184,7 +201,7 @@ func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, err error) err
 	case errors.Is(err, ErrUnauthorized), errors.Is(err, ErrClosed):
 		return err
 	case err != nil:
-		c.runEnforcer(ctx, e, enforcement.Acknowledged, maxFinalForceRounds)
+		c.offerDeletion(ctx, e, maxFinalForceRounds)
 	case e.hasSent: // The forced deletion must not apply after the call, over a later put.
 		c.runEnforcer(ctx, e, enforcement.Finished, -1)
 	}

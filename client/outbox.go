@@ -22,6 +22,8 @@ type outboxDriver struct {
 	// enforcers has those of the running deletions, by key.
 	enforcers map[string][]*enforcer
 	turns     turnQueues
+	// enforcerSlots has an element for each enforcer that counts against maxActiveEnforcers.
+	enforcerSlots chan struct{}
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
 	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
@@ -53,6 +55,7 @@ func (c *Client) createOutbox() {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
 	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, enforcers: map[string][]*enforcer{}, turns: turnQueues{}, uptimeOrigin: c.readUptimeOrigin()}
+	c.outbox.enforcerSlots = make(chan struct{}, maxActiveEnforcers)
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.

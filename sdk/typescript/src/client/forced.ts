@@ -1,12 +1,13 @@
 // Forces the deletions that the provider does not confirm (journal/forced-deletions.md).
 import { runDetached, type Scope } from "../concurrency/scope.js";
+import { Semaphore } from "../concurrency/semaphore.js";
 import { hasCode } from "../errors.js";
 import { generateRandomHex, type Hex, ZERO_HASH } from "../protocol/bytes.js";
 import { getElement } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import { Cosigners } from "../protocol/confirmation.js";
 import { ForceRequest, ForceResponse } from "../protocol/forced.js";
-import { FORMAT_2_NONCE_FLAG, MAX_FORCED_SKIP, type Write } from "../protocol/write.js";
+import { FORMAT_2_NONCE_FLAG, MAX_FORCED_SKIP, REGISTRATION_PREFIX, type Write } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
 import { createForcedOrderError, recordForcedDeletion } from "./outbox/call.js";
@@ -19,6 +20,8 @@ const ROUND_TIMEOUT_MS = 1000;
 const RETRY_INTERVAL_MS = 250;
 /** Bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations. */
 const MAX_FINAL_ROUNDS = 4;
+/** Bounds the deletions on offer to the members, besides revocations. Each must apply before its call returns, and a member takes only 64 of a publisher in 4 s. */
+const MAX_ACTIVE_ENFORCEMENTS = 16;
 
 interface Enforcement {
   key: string;
@@ -48,6 +51,7 @@ function isPending(responses: ForceResponse[], quorum: number): boolean {
 /** Gives late deletions to the aggregators, and keeps them from applying over the client's later puts. */
 export class DeletionForcer {
   readonly #running = new Set<Enforcement>();
+  readonly #slots = new Semaphore(MAX_ACTIVE_ENFORCEMENTS);
   #lastForced: ForcedKey = {};
 
   constructor(
@@ -59,9 +63,13 @@ export class DeletionForcer {
   async enforceDeletion(scope: Scope, key: string, operationId: Hex, ordinary: Promise<WriteStatus>): Promise<WriteStatus> {
     const enforcement: Enforcement = { key, operationId, failureCount: 0, progress: {} };
     const isAcknowledged = () => enforcement.progress.isAcknowledged;
+    const offerDeletion = async (running: Scope, roundCount?: number) => {
+      const runRounds = () => this.#runRounds(running, enforcement, isAcknowledged, roundCount);
+      await (isAcknowledged() || key.startsWith(REGISTRATION_PREFIX) ? runRounds() : this.#slots.run(runRounds, running));
+    };
     const runLate = async (running: Scope) => {
       await running.sleep(FORCE_DELAY_MS);
-      await this.#runRounds(running, enforcement, isAcknowledged);
+      await offerDeletion(running);
     };
     this.#running.add(enforcement);
     try {
@@ -74,7 +82,7 @@ export class DeletionForcer {
       return status;
     } catch (error) {
       if (hasCode(error, "unauthorized") || hasCode(error, "closed")) throw error;
-      await this.#runRounds(scope, enforcement, isAcknowledged, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
+      await offerDeletion(scope, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
       const { write } = enforcement.progress;
       if (!enforcement.hasSent || !write) throw error;
       const status: WriteStatus =

@@ -26,7 +26,7 @@ import { hashBytes, hashLeaf } from "./hash.js";
 export const MAX_KEY_BYTES = 1024;
 export const MAX_VALUE_BYTES = 16 << 20;
 
-const REGISTRATION_PREFIX = "_publishers/";
+export const REGISTRATION_PREFIX = "_publishers/";
 
 /** Layouts of a key, a value and an operation ID. */
 export const Key = string(MAX_KEY_BYTES);
