@@ -24,7 +24,10 @@
 - That gossip was needed for the verdict. Without it, no seed lacked one, probably because a member that lacks the deletion reports `commitment_missing` once its peers are overdue. It is needed after lost disks.
 - That the reason could be checked last. Members stop at different heads, so those beyond the commitment reported `commitment_missing` first.
 - That the checker only had to allow a gap. After a real outage, a put that its client's forced deletion had ended reported a conflict at a skipped version, which the checker took for a version that existed.
+- That a copied store explained a client that never finished after a flood of 46 s, which was then cut to 15 s. In seed 71, the simulated server failed a whole request if one large write had no holder, so a chain behind a conflict never saw that conflict. A real server refuses only that write. With the model corrected, 200 seeds pass with the full flood.
 
-**Cost.** An outbox on a copied store searches consecutive versions, and so needs one read for each forced deletion of its key. After a flood of one key for 46 s, one simulated client had not finished 120 s later, so the flood now lasts 15 s.
+**Open: both copies can apply.** Members could drop a forced copy once their log has the ordinary deletion. But the copy stays valid, so one faulty member could then submit it over any later put, also after the call. A fix needs a transition rule that knows the key's last deletion, or one signature for both paths.
+
+**Cost.** An outbox on a copied store searches consecutive versions, and so needs one read for each forced deletion of its key.
 
 **Measured.** `tallyrod simulate scenarios/cheats/censor_write.yaml`, one run on 8 shared cores with blocks of 200 ms: the `unverified` verdict was final 18.5 s after the deletion started.

@@ -1,6 +1,7 @@
 package audit_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -163,4 +165,41 @@ func TestPublishersAndPeersLeaveSlotsForOthers(t *testing.T) {
 	if c.runCosignedBlocks(5, true); countAcknowledged("p1", "p1/key") != 64 {
 		t.Fatal("a publisher's slots are not free after their duration")
 	}
+}
+
+func TestForcedCopyDoesNotReplaceAPutAboveItsOrdinaryDeletion(t *testing.T) {
+	c := newFormat2Cluster(t)
+	forced, ordinary := c.signForcedDeletion("p0", "p0/key", 1000), c.server.NewWrite("p0", "p0/key", nil)
+	ordinary.OperationID = forced.OperationID
+	c.server.SignWrite(ordinary, protocoltest.NewKey("p0"))
+	c.server.AppendWrite(ordinary)
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("a put by a client that has read the tombstone")))
+	c.runCosignedBlocks(2, true)
+	var err error
+	if c.forceDeletion(c.members[0], forced) {
+		err = errors.New("a member enforces a deletion whose operation has applied, over a later put")
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+func TestReadDuringCensorshipIsNeverConfirmed(t *testing.T) {
+	c := newFormat2Cluster(t)
+	deletion := c.signForcedDeletion("p0", "p0/key", 1000)
+	for _, m := range c.members {
+		c.forceDeletion(m, deletion)
+	}
+	c.runCosignedBlocks(30, true)
+	c.requireSuspension(c.members[0], audit.SuspensionWriteWithheld)
+	read := c.server.AppendTick(protocol.Hash{1})
+	c.applyForcedDeletion(*deletion)
+	c.runCosignedBlocks(2, true)
+	cosignature, suspension := c.members[0].core.Cosign()
+	if cosignature == nil {
+		t.Fatalf("suspension is %q after the deletion", suspension)
+	}
+	var err error
+	if cosignature.Head.Size >= read.Size { // A cosignature states no least size, so it confirms every prefix.
+		err = errors.New("the cosignature after the deletion confirms a read of the deleted record during the suspension")
+	}
+	testutil.ExpectFailure(t, err)
 }
