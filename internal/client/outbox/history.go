@@ -77,7 +77,7 @@ func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 }
 
 // recordSkippedVersions takes the fact that no write has a version that holder, in a confirmed log, has skipped.
-// The client's own forced deletion also ends its earlier writes, which must not be signed again above it.
+// The client's own forced deletion also ends its earlier puts, which must not be signed again above it.
 func (o *Outbox) recordSkippedVersions(queue *keyQueue, holder *protocol.Write) {
 	if !holder.IsForced {
 		return
@@ -85,7 +85,7 @@ func (o *Outbox) recordSkippedVersions(queue *keyQueue, holder *protocol.Write) 
 	deletion, versions := o.findOwnWrite(holder, true), []uint64{holder.ReplacedVersion + 1}
 	for _, own := range queue.listUnresolved() {
 		if holder.HoldsVersion(own.Write.Version) {
-			if versions = append(versions, own.Write.Version); deletion != nil && own.Sequence < deletion.Sequence && !own.IsStopped {
+			if versions = append(versions, own.Write.Version); deletion != nil && own.Sequence < deletion.Sequence && !own.IsStopped && !own.Write.Tombstone {
 				o.stopWrite(own, newConflictError(queue.key, own.Write.Version))
 			}
 		}

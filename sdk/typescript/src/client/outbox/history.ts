@@ -69,13 +69,13 @@ export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHisto
 
 /**
  * Takes the fact that no write has a version that `holder`, in a confirmed log, has skipped.
- * The client's own forced deletion also ends its earlier writes, which must not be signed again above it.
+ * The client's own forced deletion also ends its earlier puts, which must not be signed again above it.
  */
 function recordSkippedVersions(outbox: Outbox, queue: KeyQueue, holder: Write): void {
   const deletion = outbox.writesById.get(holder.operationId);
   const skipped = listUnresolved(queue).filter(({ write }) => holdsVersion(holder, write.version));
   for (const own of skipped)
-    if (deletion && isOwnHolder(deletion, holder, true) && own.sequence < deletion.sequence && !own.isStopped)
+    if (deletion && isOwnHolder(deletion, holder, true) && own.sequence < deletion.sequence && !own.isStopped && !own.write.tombstone)
       stopWrite(outbox, own, createConflictError(own.write));
   const versions = new Set([getPreviousVersion(holder) + 1, ...skipped.map(({ write }) => write.version)]);
   for (const version of [...versions].sort((left, right) => left - right)) {
