@@ -124,9 +124,21 @@ func (g *messageGenerator) fillValue(value reflect.Value) {
 		if predecessor := value.FieldByName("Predecessor"); predecessor.IsValid() && !value.FieldByName("Binding").Interface().(protocol.Binding).HasFormat2() {
 			predecessor.SetZero() // Only entry format 2 has an encoding for it.
 		}
+		if write, isWrite := value.Addr().Interface().(*protocol.Write); isWrite {
+			restrictWriteFlags(write)
+		}
 		if variant := g.IntN(6); g.isSigning {
 			g.signValue(value.Addr().Interface(), variant)
 		}
+	}
+}
+
+// restrictWriteFlags clears the fields that only a tombstone of entry format 2 without a predecessor may have, and leaves at most one.
+func restrictWriteFlags(write *protocol.Write) {
+	if !write.Tombstone || !write.Binding.HasFormat2() || write.Predecessor != (protocol.Hash{}) {
+		write.IsForced, write.Policy = false, ""
+	} else if write.IsForced {
+		write.Policy = ""
 	}
 }
 
@@ -284,4 +296,17 @@ func TestLongNodesSurviveBoundaryMessages(t *testing.T) {
 		}
 	}
 	testutil.RequireNoError(t, cluster.CheckExits())
+}
+
+// generateBody discards what does not decode, so a write that rarely decodes would leave no request with several writes.
+func TestGeneratedWritesDecode(t *testing.T) {
+	generator, decodedCount := messageGenerator{log: new(protocol.Log), checkpoint: protocol.Checkpoint{TreeHead: protocol.TreeHead{Size: 3}}}, 0
+	for seed := range uint64(1000) {
+		if wire.Decode(wire.Encode(generator.generateMessage(reflect.TypeFor[protocol.Write](), seed, false)), new(protocol.Write)) == nil {
+			decodedCount++
+		}
+	}
+	if decodedCount < 750 { // The others have a binding with nonce 0.
+		t.Errorf("%d of 1000 writes decode; expected at least 750", decodedCount)
+	}
 }
