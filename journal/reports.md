@@ -74,3 +74,11 @@ The aggregators' core stays 88 to 99% busy during a withheld log, because each m
 
 Evidence without receipts used to wait 100 ms for them, which is less than many round trips. A reported view now needs no wait, because its receipts come first.
 Any other view waits 1 s, since its receipts follow an acknowledgment. Cosigning stops at once in both cases.
+
+## At a quarter of Woodvale's load
+
+`woodvale-phones-cheats.yaml` with 7 validators, 2 edges, 100,000 keys and a quarter of the rates (27,000 sessions), for 40 s on an idle 32-core VM. Confirmations are withheld from 12 s on, and 100 cheats follow from 18 s on, five every 0.7 s.
+In three runs all 100 were convicted, at a p99 of 7.3, 7.4 and 8.9 s. The third release could not open the sessions there. Each session made 4 connections, and the aggregators took about 510 µs per completed operation.
+
+All three runs failed the completion check, with 57% completed. Only the first load process knew of the cheats, so the others kept requiring confirmations from a convicted log. They now follow the scenario's times,
+so the load after the first cheat is another one than in these runs. A second cause showed in a small run: a cheated session needs more than the 3 descriptors that `simulate` had reserved for it.

@@ -48,6 +48,9 @@ has the key of publisher NAME and not the owner's.
 To share one scenario among N machines, give each its own --shard and the same
 --start-time, then pass all output directories to 'tallyrod check'.
 
+A shard assumes that another serves the cheats, and requires no confirmations after
+the time of the first one by the server, since a convicted log gets none.
+
 With --signing-key it also serves the scenario's cheats against single clients,
 which convict the log for good. With --directory it injects the scenario's ledger
 and network faults. Both need a devnet, and work on shard 0 only.`,
@@ -86,6 +89,9 @@ func (f *loadFlags) prepareRun(scenarioPath string) (run loadRun, err error) {
 		return run, err
 	}
 	if f.signingKeyPath == "" {
+		if run.config.Shard.Count > 1 {
+			run.config.RemoteCheats = run.config.Scenario.Cheats
+		}
 		run.config.Scenario.Cheats = nil
 	} else if run.injection.SigningKey, err = keyfile.Load(f.signingKeyPath); err != nil {
 		return run, fmt.Errorf("--signing-key: %w", err)

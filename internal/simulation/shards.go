@@ -23,6 +23,9 @@ import (
 // filesPerSession covers a session's connection, one to a further replica, and one to an aggregator during a fault.
 const filesPerSession = 3
 
+// filesPerCheatedSession adds the aggregators to which a session attests when the provider relays nothing.
+const filesPerCheatedSession = 7
+
 // countShards returns how many load processes the limit on open files requires for s.
 func countShards(s *scenario.Scenario) (int, error) {
 	var limit syscall.Rlimit
@@ -30,7 +33,11 @@ func countShards(s *scenario.Scenario) (int, error) {
 		return 1, err
 	}
 	sessionCount := s.Readers.OnlineFraction*float64(s.Readers.Count) + float64(s.Publishers.Count)
-	return int(math.Ceil(sessionCount * filesPerSession / float64(limit.Cur))), nil
+	fileCount := sessionCount * filesPerSession
+	if len(s.Cheats) > 0 {
+		fileCount = sessionCount * filesPerCheatedSession
+	}
+	return int(math.Ceil(fileCount / float64(limit.Cur))), nil
 }
 
 // countShardCores returns the GOMAXPROCS of each of shardCount load processes. A garbage

@@ -48,6 +48,8 @@ type Config struct {
 	Publisher  string
 	Recorder   *history.Recorder
 	Shard      Shard
+	// RemoteCheats are those that another shard serves.
+	RemoteCheats []scenario.Cheat
 	// EndpointOverrides is that of [client.NetworkOptions].
 	EndpointOverrides map[string]string
 	// Progress, if set, receives a line every few seconds.

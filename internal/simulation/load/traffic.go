@@ -138,12 +138,19 @@ func (g *Generator) sleepUntil(ctx context.Context, end history.Time, onWake fun
 
 // runOperation applies the policy after a cheat. It repeats an operation that the first cheat made fail under ConfirmationRequire.
 func (t *traffic) runOperation(operation func(context.Context) error) error {
-	if !t.hasServerCheated.Load() {
-		if err := operation(t.callCtx); err == nil || !t.hasServerCheated.Load() || t.GetPolicy() != client.ConfirmationRequire {
+	if !t.isAfterServerCheat() {
+		if err := operation(t.callCtx); err == nil || !t.isAfterServerCheat() || t.GetPolicy() != client.ConfirmationRequire {
 			return err
 		}
 	}
 	return operation(client.WithConfirmation(t.callCtx, t.getPolicyAfterCheat()))
+}
+
+// isAfterServerCheat follows the schedule of the cheats that another shard runs.
+func (t *traffic) isAfterServerCheat() bool {
+	return t.hasServerCheated.Load() || slices.ContainsFunc(t.config.RemoteCheats, func(cheat scenario.Cheat) bool {
+		return cheat.Kind.IsByServer() && cheat.At <= t.recorder.Now()-t.start
+	})
 }
 
 // countOffer counts an operation, and returns isAccepted. One that its pool has not accepted is shed.
