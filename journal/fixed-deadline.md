@@ -17,5 +17,6 @@
 
 - Counting only blocks with writes seemed to bound the relay. If the ledger omits every commitment, the log has about one such block per epoch, and `TestRelayingAndLagShareOneDeferralBound` failed. The bound of 4 epochs stays.
 - A view below a node's hashes had relied on the general deferral. Without it, `TestViewBelowSnapshotIsNotOverdue` made an honest log `unverified`. It now has its own 4 epochs.
+- Reporting the epochs up to the *first* one with a missing view seemed enough. After a long outage of the ledger that is the first undecided epoch, so each later one took its own grace period and deadline, about 7 blocks in the simulator. Now the reports reach the last such epoch (`TestBacklogWithAMissingViewSharesOneDeadline`).
 
 **Result.** A cheated epoch with two forks is final within 2 epochs in `TestVerdictIsFinalWithinTwoEpochs`; it took 62.5 s before. With all disks full it had no verdict, and now has one within 3 epochs, because those members keep the window open for the clients that they refuse.

@@ -120,15 +120,20 @@ func (c *Core) listOverdueReports(omitted omission, isPostingProofs bool) []prot
 	return reports
 }
 
-// findLastOverdueEpoch returns the first closed epoch with a missing view, or else the first undecided one.
+// findLastOverdueEpoch returns the last closed epoch with a missing view, or else the first undecided one.
 // Only such a view can hide a violation. Epochs are decided in order, so the deadlines up to its epoch run together.
+// Beyond the first such epoch it stops at a new configuration, whose members may still await the handover.
 func (c *Core) findLastOverdueEpoch() uint64 {
+	lastEpoch, hasMissingView := c.tip.NextEpoch, false
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch && c.deadline.hasGraceEnded(c.deadline.closeTimes[epoch].height); epoch++ {
+		if hasMissingView && c.tip.ConfigurationAt(epoch).Sequence != c.tip.ConfigurationAt(lastEpoch).Sequence {
+			break
+		}
 		if c.findLargestUnknown(epoch) != nil {
-			return epoch
+			lastEpoch, hasMissingView = epoch, true
 		}
 	}
-	return c.tip.NextEpoch
+	return lastEpoch
 }
 
 // isOverdueAtPeer reports whether f+1 members of this node's group, and so an honest one, have reported epoch overdue.

@@ -18,6 +18,17 @@ func TestBacklogThatTheServerCausesIsUnverifiedWithinTwoEpochs(t *testing.T) {
 	c.requireOutcomes("unverified:view_unresolved")
 }
 
+func TestBacklogWithAMissingViewSharesOneDeadline(t *testing.T) {
+	const backlogEpochCount = 5
+	c := newCluster(t, 0)
+	c.attestView(c.signPaddedView(100), 0, 1, 2)
+	c.isLedgerRefusing = true
+	c.runToHeight(c.genesis.Ledger.WindowEndHeight(backlogEpochCount - 1))
+	c.isLedgerRefusing = false
+	c.finishEpoch(backlogEpochCount - 1)
+	c.requireOutcomes(slices.Repeat([]string{"unverified:view_unresolved"}, backlogEpochCount)...)
+}
+
 // The fourth member is silent, so the verdict needs the reports of the third, which was down earlier and is now kept behind.
 func TestLocalDelayEndsWhenPeersReportTheEpochOverdue(t *testing.T) {
 	c := newCluster(t, 0)
