@@ -84,6 +84,9 @@ var adversaryMutants = map[string]mutant{
 	}},
 	"local_gap_is_overdue": {NoGuess, []patch{{auditPath + "overdue.go", "held.proofRequestCount*probeIntervalMillis > maxWaitEpochs*c.getEpochMillis()+probeIntervalMillis", "true"}}},
 	"C6_no_backpressure":   {NoGuess, []patch{{"internal/server/sequencing/pacing.go", "p.freeEntries <= 0 || p.freeBytes <= 0", "false"}}},
+}
+
+var slowSourceMutants = map[string]mutant{
 	"first_source_is_kept": {NoGuess, []patch{
 		{selectorPath, "(needsRequest || (needsServer && state.isServer) || (demand >= DemandMissing && isStale(state)))", "(needsRequest || !state.wasAsked)"},
 		{selectorPath, "1000*result.ByteCount/max(1, result.DurationMillis, s.timing.PollMillis), 0", "min(1, result.ByteCount)<<40/max(1, result.DurationMillis), 0"},

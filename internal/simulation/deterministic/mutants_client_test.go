@@ -15,13 +15,16 @@ var clientMutants = map[string]mutant{
 		{outboxPath + "queue.go", "max(previousVersion, next.KnownVersion) + 1;", "max(0*previousVersion, next.KnownVersion) + 1;"},
 		{outboxPath + "history.go", "if later.Sequence <= own.Sequence {", "if true {"},
 	}},
-	"copied_store_is_not_searched":        {Saved, []patch{{outboxPath + "queue.go", "!stopped.mayApply() && stopped.CopyVersions.isEmpty();", "!stopped.mayApply();"}}},
 	"withdrawn_write_fails_without_proof": {Saved, []patch{{outboxPath + "queue.go", "!stopped.mayApply() && stopped.CopyVersions.isEmpty();", "stopped.CopyVersions.isEmpty();"}}},
 	"write_is_retried_without_its_caller": {Saved, []patch{
 		{outboxPath + "history.go", "o.stopWrite(own, newConflictError(queue.key, version))", "o.reopenWrite(own, version, o.config.Log.Binding)"},
 	}},
 	"chained_write_names_no_predecessor": {Saved, []patch{{outboxPath + "chain.go", "previous.sentWrite.Hash(),", "protocol.Hash{},"}, {outboxPath + "chain.go", `import "slices"`, `import ("slices"; "github.com/tallyrod/tallyrod/protocol")`}}},
 	"chained_signature_is_forgotten":     {Saved, []patch{{outboxPath + "chain.go", "next.ChainedVersions.add(next.Write.Version)", ""}}},
+}
+
+var writerMutants = map[string]mutant{
+	"copied_store_is_not_searched": {Saved, []patch{{outboxPath + "queue.go", "!stopped.mayApply() && stopped.CopyVersions.isEmpty();", "!stopped.mayApply();"}}},
 }
 
 func removeSuspension(condition string) []patch {

@@ -24,7 +24,14 @@ var testsMutants = flag.Bool("mutants", false, "run TestMutantsAreCaught")
 
 var mutantSeedCount = flag.Uint64("mutant-seeds", 800, "number of seeds within which each mutant must be caught")
 
-// survivingMutants are caught by no seed since servers sign last and omissions have one deadline.
+// A mutant that one seed in several hundred catches passes or fails with each shift of the random stream. So a mutant
+// must leave survivingMutants only once reliableCatchCount of survivorSeedCount seeds catch it (journal/rare-mutants.md).
+const (
+	survivorSeedCount  = 100
+	reliableCatchCount = 4
+)
+
+// survivingMutants are caught rarely or never since servers sign last and omissions have one deadline.
 var survivingMutants = []string{
 	"C1_ignores_recovered_views", "C6_no_backpressure", "full_table_refuses_views",
 	"heartbeat_commits_old_entries", "overdue_quorum", "recovery_from_the_last_disk", "restore_of_the_longest_log",
@@ -50,6 +57,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants}, {WorkloadProposals, proposalMutants},
 		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadReports, reportMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 		{WorkloadForcing, forcingMutants}, {WorkloadFaults, statusMutants}, {WorkloadAudit, memberReadMutants}, {WorkloadConfirmation, memberReadCheatMutants}, {WorkloadForcing, memberReadForcingMutants},
+		{WorkloadSlowSource, slowSourceMutants}, {WorkloadWriters, writerMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })
@@ -64,20 +72,26 @@ func TestMutantsAreCaught(t *testing.T) {
 	violationPattern := regexp.MustCompile(`seed (\d+): .* violated in slot .*`)
 	forEachMutant(t, func(t *testing.T, workload Workload, m mutant) {
 		t.Parallel()
-		output, runErr := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-cpu=1", "-overlay", writeOverlay(t, m.patches), "-run=^TestSeeds$", ".",
-			fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", *mutantSeedCount), "-workload="+string(workload),
-			"-property="+cmp.Or(*onlyProperty, string(m.expected)), "-max-failures=1").CombinedOutput()
-		// A build error or a panic does not count as caught.
-		match := violationPattern.FindSubmatch(output)
-		var err error
-		if match == nil {
-			err = fmt.Errorf("none of %d seeds reports a violation:\n%s", *mutantSeedCount, output)
+		seedCount, catchCount := *mutantSeedCount, 1
+		isSurviving := slices.Contains(survivingMutants, path.Base(t.Name()))
+		if isSurviving {
+			seedCount, catchCount = min(seedCount, survivorSeedCount), reliableCatchCount
 		}
-		if slices.Contains(survivingMutants, path.Base(t.Name())) && (runErr == nil || match != nil) {
+		output, runErr := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-cpu=1", "-overlay", writeOverlay(t, m.patches), "-run=^TestSeeds$", ".",
+			fmt.Sprint("-seed=", *firstSeed), fmt.Sprint("-seeds=", seedCount), "-workload="+string(workload),
+			"-property="+cmp.Or(*onlyProperty, string(m.expected)), fmt.Sprint("-max-failures=", catchCount)).CombinedOutput()
+		// A build error or a panic does not count as caught.
+		matches := violationPattern.FindAllSubmatch(output, -1)
+		var err error
+		if len(matches) < catchCount {
+			err = fmt.Errorf("%d of %d seeds report a violation; expected %d:\n%s", len(matches), seedCount, catchCount, output)
+		}
+		if isSurviving && (runErr == nil || len(matches) > 0) {
 			testutil.ExpectFailure(t, err)
 			return
 		}
 		testutil.RequireNoError(t, err)
+		match := matches[0]
 		t.Logf("%s: %s", t.Name(), match[0])
 		if violation := Run(must(strconv.ParseUint(string(match[1]), 10, 64)), Options{Workload: workload}).Violation; violation != nil {
 			t.Fatalf("seed %s also fails without the mutation: %v", match[1], violation)

@@ -150,6 +150,11 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.drawForcingPlan(seed, random)
 	case WorkloadReports:
 		p.drawReportPlan(random)
+	case WorkloadSlowSource:
+		p.drawTactics(random)
+		p.addSlowSource()
+	case WorkloadWriters:
+		p.addContendingWriters()
 	case WorkloadHandover:
 		p.scheduleHandover(random)
 	case WorkloadAudit:

@@ -30,6 +30,10 @@ const (
 	WorkloadForcing Workload = "forcing"
 	// WorkloadReports cheats one client whose session stays open, and which reports to the faulty aggregator first.
 	WorkloadReports Workload = "reports"
+	// WorkloadSlowSource has an honest provider, and a faulty aggregator that serves its entries slowly.
+	WorkloadSlowSource Workload = "slow-source"
+	// WorkloadWriters has an honest provider, and only clients that write the same key.
+	WorkloadWriters Workload = "writers"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
@@ -89,8 +93,7 @@ func (p *plan) addAdversary(random *rand.Rand) {
 		p.cheat, p.faultKinds = findCheat("tactics only"), nil
 		p.tactics = []tactic{drawElement(random, tacticOldCommitments, tacticOldCommitments, tacticSmallCommitments)}
 	case 5:
-		p.loadHonestProvider()
-		p.hasFaultyAggregator, p.pushesNoEntries, p.tactics, p.faultSlots = true, true, []tactic{tacticSlowSource}, 3*epochBlocks
+		p.addSlowSource()
 	case 6:
 		p.loadHonestProvider()
 		p.auditLimits.Views = 2
@@ -104,6 +107,17 @@ func (p *plan) addAdversary(random *rand.Rand) {
 			p.tactics = append(p.tactics, tacticConflictingViews)
 		}
 	}
+}
+
+func (p *plan) addSlowSource() {
+	p.loadHonestProvider()
+	p.hasFaultyAggregator, p.pushesNoEntries, p.tactics, p.faultSlots = true, true, []tactic{tacticSlowSource}, 3*epochBlocks
+}
+
+// addContendingWriters makes writes lose their versions often, so that a copied store has outdated ones.
+func (p *plan) addContendingWriters() {
+	p.cheat, p.isolatesVictim, p.replacedCount, p.retirementSlot = cheat{}, false, 0, 0
+	p.writerRate, p.clientRate, p.faultSlots = 1, 0.6, 4*epochBlocks
 }
 
 // loadHonestProvider makes an honest provider without faults sign about 20 checkpoints a second.
