@@ -25,6 +25,8 @@ const (
 // ErrNotSigned is a relay's answer that too few validators have signed for it.
 var ErrNotSigned = errors.New("too few validators signed the log's status for the relay")
 
+var errExpired = errors.New("the relayed status answers a nonce that is over an epoch old")
+
 // Source is the receiver of a Request.
 type Source uint8
 
@@ -161,6 +163,10 @@ func (t *Tracker) FinishRequest(now time.Time, request Request, err error) {
 		return
 	}
 	check.pendingCount--
+	// Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
+	if err == nil && request.Source != SourceValidators && GetAge(now, check.resultTime) >= t.Ledger.EpochDuration() {
+		err = errExpired
+	}
 	if request.Source == SourceAggregator && errors.Is(err, ErrNotSigned) {
 		t.outageReportedAt = now
 	}

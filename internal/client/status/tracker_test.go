@@ -189,3 +189,19 @@ func TestResponseServesOnlyItsRequestAndStatus(t *testing.T) {
 		}
 	}
 }
+
+// Timers stop while a device sleeps, so neither a timeout nor Tick ends the request.
+func TestStatusFromBeforeASleepReleasesNoCall(t *testing.T) {
+	h := newHarness(t)
+	h.Prefetch(h.now)
+	held := h.expectRequest(SourceProvider, 0)
+	h.now = h.now.Add(epochDuration)
+	check := h.Renew(h.now)
+	h.FinishRequest(h.now, held, nil)
+	for member := range 2 { // Replaced aggregators can have the provider's copy of the status.
+		h.expect("the call waits", !check.IsFinished)
+		h.FinishRequest(h.now, h.expectRequest(SourceAggregator, member), nil)
+	}
+	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), nil)
+	h.expect("the validators' status releases the call", check.IsFinished && check.Err == nil)
+}

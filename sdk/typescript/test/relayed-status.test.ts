@@ -70,6 +70,17 @@ test("a delayed status expires an epoch after its nonce", (context) =>
     assert.equal(checker.isExpired, true);
   }));
 
+test("a status from before the device slept releases no call", (context) =>
+  runInVirtualTime(context, async () => {
+    const { checker, requests, scope } = createChecker((_, parent) => parent.sleep(100));
+    checker.prefetch();
+    await sleep(10);
+    const getTimerTime = Date.now.bind(Date);
+    context.mock.method(Date, "now", () => getTimerTime() + EPOCH_MS); // Timers stop while a device sleeps.
+    await checker.waitUntilRecent(scope);
+    assert.match(getElement(requests, -1), /^validators/);
+  }));
+
 test("an outage of the ledger costs the aggregators one request in an epoch", (context) =>
   runInVirtualTime(context, async () => {
     const { checker, requests, scope } = createChecker(() => Promise.reject(NOT_SIGNED));

@@ -119,8 +119,11 @@ export class StatusChecker {
 
   async #runCheck(scope: Scope, check: Check): Promise<void> {
     const { sources } = this;
-    const askRelay = (relay: Endpoint) =>
-      scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
+    const askRelay = async (relay: Endpoint) => {
+      await scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
+      // Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
+      if (getAgeMs(check.resultAt) >= sources.epochMs) throw new Error("the status's nonce has expired");
+    };
     const provider = sources.getProvider();
     const first = askRelay(provider);
     const requests = [first];
