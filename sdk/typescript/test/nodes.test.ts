@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { Scope } from "../src/concurrency/scope.js";
 import type { TransportResponse } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
+import { isFulfilled } from "../src/protocol/check.js";
 import { Nodes } from "../src/routing/nodes.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
@@ -42,6 +43,18 @@ test("a call passes 6 unavailable nodes within its timeout, and 11 that are down
     const startedAt = performance.now();
     await createCluster(12, (index) => (index < 11 ? Promise.reject(new Error("connection refused")) : 200)).callServer();
     assert.equal(performance.now() - startedAt, 0);
+  }));
+
+test("consecutive calls reach the last of 12 nodes if the others are unavailable or silent", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const [fail, maxFailureCount] of [
+      [() => 503, 1],
+      [() => new Promise<number>(() => undefined), 7],
+    ] as const) {
+      const { callServer } = createCluster(12, (index) => (index < 11 ? fail() : 200));
+      for (let failureCount = 1; !(await isFulfilled(callServer())); failureCount++)
+        assert.ok(failureCount <= maxFailureCount, `${failureCount} calls failed; expected at most ${maxFailureCount}`);
+    }
   }));
 
 test("a session uses one replica and repeats no request, at round trips from 1 to 600 ms", (context) =>

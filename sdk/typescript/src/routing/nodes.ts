@@ -226,7 +226,11 @@ export class Nodes {
       if (server.url === this.#rejectedUrl || avoidedUrls.includes(server.url)) return 4 + avoidedUrls.lastIndexOf(server.url);
       return this.#isSuspended(server) ? 2 : Number(server.url !== this.#currentUrl);
     };
-    return [...edges, ...this.orderEndpoints(servers)].sort((first, second) => getRank(first) - getRank(second));
+    // Passing several silent servers outlasts their suspension, so the least recently suspended one comes first.
+    const ordered = this.orderEndpoints(servers).sort(
+      (first, second) => this.#getHealth(first).suspendedUntil - this.#getHealth(second).suspendedUntil,
+    );
+    return [...edges, ...ordered].sort((first, second) => getRank(first) - getRank(second));
   }
 
   #runCall<T>(parent: Scope, call: NodeCall<T>, replicas?: ReplicaPlan): Promise<T[]> {
