@@ -11,3 +11,5 @@ Members 0, 1 and 2 confirm a write. Members 1 and 2 lose their disks and replay 
 | Only a member that started with an empty disk must catch up, and it stores that (chosen) | An ordinary restart costs nothing. With too few answers `migrate` stops before the retirement, and `--without-aggregators` is the owner's choice |
 
 A member cannot tell an old copy of its disk from a restart, so over f of those on a side branch remain a known issue.
+
+The first version deleted that mark once the member had caught up. A simulator seed then restarted a member that had synced nothing else, so it looked new and blocked a migration. The mark now stays, as false.

@@ -88,8 +88,8 @@ func TestOverflowEndsWithoutAnOperator(t *testing.T) {
 	c.setReplayStopped(false)
 	c.finishEpoch(0)
 	c.requireOutcomes("consistent")
-	if keyCount := len(c.members[0].disk); keyCount != 2 {
-		t.Errorf("%d keys are stored; expected only the header and the last height", keyCount)
+	if keyCount := len(c.members[0].disk); keyCount != 3 {
+		t.Errorf("%d keys are stored; expected only the header, the last height and the disk's state", keyCount)
 	}
 }
 

@@ -22,7 +22,7 @@ func (c *Core) updateNewDisk() {
 	lacksNoView := !c.isConvicted() && c.tip.ConvictionCount == 0 && c.hasRecoveredHeads() && !c.hasMissingView()
 	if lacksNoView || c.containsEveryPeerHead(c.findOwnGroup()) {
 		c.newDisk.isCatchingUp, c.effects.Sync = false, true
-		c.effects.Writes.DeleteKey(string(kindNewDisk))
+		c.putValue(string(kindNewDisk), &c.newDisk) // It may be the only stored value, and no value means a new disk.
 	}
 }
 

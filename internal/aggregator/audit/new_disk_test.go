@@ -3,6 +3,7 @@ package audit_test
 import (
 	"errors"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -74,5 +75,15 @@ func TestWipedMemberGivesItsLastHeadOnceItHasCaughtUp(t *testing.T) {
 	last, err := m.core.Retire(c.sealRetirement("owner"))
 	if err != nil || last.Head != c.server.Checkpoint().TreeHead || m.core.GetStatus().IsCatchingUp {
 		t.Fatalf("the last head is %+v with error %v; expected size %d", last, err, c.server.Size())
+	}
+}
+
+func TestRestartInTheFirstEpochIsNoDiskLoss(t *testing.T) {
+	c := newCluster(t, 0)
+	c.runBlocks(1)
+	m := c.members[0]
+	maps.DeleteFunc(m.disk, func(key string, _ []byte) bool { return key != "n" }) // The others are not synced yet.
+	if c.startMember(m); m.core.GetStatus().IsCatchingUp {
+		t.Errorf("a member that restarted with the keys %q counts as one with an empty disk", slices.Sorted(maps.Keys(m.disk)))
 	}
 }

@@ -32,8 +32,8 @@ func TestHonestServerIsConsistentThroughForks(t *testing.T) {
 	if saved := c.getState(c.finalHeight).Progress.Saved; saved != c.server.Checkpoint().TreeHead {
 		t.Errorf("saved size is %d; expected %d", saved.Size, c.server.Size())
 	}
-	if status := c.members[0].core.GetStatus(); status.RepostedCount == 0 || len(c.members[0].disk) != 2 || c.countReports(isOverdue) > 0 {
-		t.Errorf("status is %+v with %d stored keys and %d overdue reports; expected reposts, 2 keys and no report", status, len(c.members[0].disk), c.countReports(isOverdue))
+	if status := c.members[0].core.GetStatus(); status.RepostedCount == 0 || len(c.members[0].disk) != 3 || c.countReports(isOverdue) > 0 {
+		t.Errorf("status is %+v with %d stored keys and %d overdue reports; expected reposts, 3 keys and no report", status, len(c.members[0].disk), c.countReports(isOverdue))
 	}
 }
 
