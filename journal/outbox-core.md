@@ -46,3 +46,10 @@ write of the key applies, and is not repeated for a minute if it goes unused. It
 ## Adding pipelined writes
 
 The plan was to sign each queued write with its predecessor's hash, and to let the successors of a stopped write keep their signatures. [That blocks a deletion](pipelined-writes.md).
+
+## Rare failures of the pipelined model
+
+Four of about 75,000 seeds failed.
+
+- **"No outcome."** In the traced seed, a write was receipted and removed from the outbox before its call had collected the result, and then the client restarted. The write had applied, and its outcome belonged to a caller that no longer existed. The model was wrong to require a report, and now excuses an applied write that was last listed with a receipt for its running call.
+- **A conflict with the client's own write.** An unconfirmed receipt of a withdrawn write raises the queue's version, but not the known version of the later writes, so `moveWritesUp` stops those without a caller. Not raising the queue's version corrected seed 131551, but not 146657, and was not kept.

@@ -82,11 +82,29 @@ func TestPipelinedOutboxMatchesItsModel(t *testing.T) {
 
 // checkPipelinedSeed returns the number of applied writes with a predecessor.
 func checkPipelinedSeed(t *testing.T, seed uint64) int {
+	m := newPipelinedModel(t, seed)
+	m.runAndCheck()
+	return m.chainedCount
+}
+
+func TestRestartMayLoseTheResultOfASavedWrite(t *testing.T) { checkPipelinedSeed(t, 163776) }
+
+func TestPipelinedWriteEndsOnlyWithACause(t *testing.T) {
+	for name, seed := range map[string]uint64{"failed behind a canceled write": 131551, "failed behind a refused write": 146657, "superseded without pruning": 180396} {
+		t.Run(name, func(t *testing.T) {
+			m := newPipelinedModel(t, seed)
+			m.expectsFailure = true
+			m.runAndCheck()
+			testutil.ExpectFailure(t, m.failure)
+		})
+	}
+}
+
+func newPipelinedModel(t *testing.T, seed uint64) *model {
 	m := newModel(t, seed)
 	m.hasNonces, m.hasFormat2, m.loss, m.limits.MaxChainRequests = true, true, m.loss && seed%3 > 0, 1+int(seed%7)/2
 	m.restart()
-	m.runAndCheck()
-	return m.chainedCount
+	return m
 }
 
 func (m *model) runAndCheck() {
@@ -121,6 +139,8 @@ type operation struct {
 	// state is the latest one reported. isRefused says that a report promised that it never applies.
 	state                                outbox.State
 	isRefused, isCanceled, isReplacement bool
+	// awaitsCollection says that it was last listed with a receipt, which only its running call would return.
+	awaitsCollection bool
 	// blocksDeletion says that it was withdrawn for lack of space.
 	blocksDeletion bool
 	// isSavedInEarlierLog says that the store had its receipt at a migration, and that the old log saved it.
@@ -153,7 +173,10 @@ type model struct {
 	testDriver
 	faults
 	modelServer
-	limits                outbox.Limits
+	limits outbox.Limits
+	// expectsFailure makes requiref store its first failure in failure, and continue.
+	expectsFailure        bool
+	failure               error
 	seed                  uint64
 	random                *rand.Rand
 	trace                 []string
@@ -187,7 +210,9 @@ func (m *model) tracef(format string, arguments ...any) {
 }
 
 func (m *model) requiref(condition bool, format string, arguments ...any) {
-	if !condition {
+	if !condition && m.expectsFailure {
+		m.failure = cmp.Or(m.failure, fmt.Errorf(format, arguments...))
+	} else if !condition {
 		m.t.Fatalf("%s\nseed %d, %+v: %s", strings.Join(m.trace, "\n"), m.seed, m.faults, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -327,7 +352,9 @@ func (m *model) recordEffects(effects *outbox.Effects) {
 	}
 	// A listing is ahead of the reports, and must be true too.
 	for listed := range m.ListWrites() {
-		m.checkStatus(m.findOperation(listed.Write.OperationID), listed)
+		own := m.findOperation(listed.Write.OperationID)
+		m.checkStatus(own, listed)
+		own.awaitsCollection = !listed.IsDetached && (listed.State == outbox.Receipted || listed.State == outbox.Saved)
 	}
 }
 
@@ -522,10 +549,13 @@ func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
 
 func (m *model) checkOutcomes() {
 	for _, checked := range m.operations {
-		if status, found := m.FindWrite(checked.OperationID); found {
+		status, isFound := m.FindWrite(checked.OperationID)
+		if isFound {
 			m.recordReport(checked, &status)
 		}
-		m.requiref(checked.state != outbox.Pending, "write %d has no outcome", checked.number)
+		// A restart ends the call that would have returned the receipt of a write that is saved and removed.
+		hasLostCaller := checked.awaitsCollection && checked.applied != nil && !isFound
+		m.requiref(checked.state != outbox.Pending || hasLostCaller, "write %d has no outcome", checked.number)
 		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
 	}
 }
