@@ -186,6 +186,9 @@ func (c *Core) FinishStatusQuery(now time.Duration, err error) {
 
 // applyStatus ends the last step for a view that the aggregators did not confirm.
 func (c *Core) applyStatus(now time.Duration, view *pendingView) {
+	if len(view.reports) > 0 { // The report has gone on during the query.
+		view.isAdopted = view.isAdopted || view.reports[0].hasHonestMember(view.reports[0].signed)
+	}
 	switch {
 	case view.reportedSequence != c.log.FindConfiguration(c.log.Epoch).Sequence:
 		view.restartReport(now)
