@@ -123,14 +123,19 @@ func TestLastingOverloadFailsNewReadsAtOnce(t *testing.T) {
 		var refusedRead sync.WaitGroup
 		refusedRead.Go(func() { n.read(1) })
 		time.Sleep(briefOverload + testRetryAfter)
+		// The repetitions have random delays, so the reads start with the next refusal's retry time.
+		for count := n.replicas[0].requestCount.Load(); n.replicas[0].requestCount.Load() == count; {
+			time.Sleep(time.Millisecond)
+		}
+		time.Sleep(5 * time.Millisecond)
 		var immediateCount atomic.Int64
-		n.startReads(20, 50*time.Millisecond, func(duration time.Duration, err error) {
+		n.startReads(20, testRetryAfter/25, func(duration time.Duration, err error) {
 			if duration == 0 && errors.Is(err, clienterror.ErrUnavailable) && protocol.HasCode(err, protocol.CodeOverloaded) {
 				immediateCount.Add(1)
 			}
 		})
-		if immediateCount.Load() < 10 {
-			t.Errorf("%d of 20 reads failed at once; expected all during the retry times, which are over half", immediateCount.Load())
+		if immediateCount.Load() != 20 {
+			t.Errorf("%d of 20 reads failed at once; expected all during the retry time", immediateCount.Load())
 		}
 		n.replicas[0].status.Store(http.StatusOK)
 		refusedRead.Wait()
