@@ -99,10 +99,10 @@ type Operation struct {
 	Outcome   Outcome        `json:"outcome"`
 	// IsConfirmed says that the call returned a confirmed result.
 	IsConfirmed bool `json:"confirmed"`
-	// LogSize is the size of the log in the response.
-	LogSize uint64 `json:"log_size,omitempty"`
 	// Delay is the time from the scheduled send time to Invoked.
 	Delay time.Duration `json:"delay_ns,omitempty"`
+	// LogSize is the size of the log in the response.
+	LogSize uint64 `json:"log_size,omitempty"`
 	// Number is the operation's position in its client's operation log, from 1.
 	Number uint32 `json:"operation,omitempty"`
 	Phase  Phase  `json:"phase,omitempty"`
