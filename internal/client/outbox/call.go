@@ -116,7 +116,7 @@ func (o *Outbox) needsRead(t *task) bool {
 // advanceTask does what an open task needs no request for.
 func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 	switch queue := t.queue; {
-	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional:
+	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional && !o.needsHolder(queue):
 		o.moveWritesUp(queue)
 	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version:
 		o.stopWrite(t.write, t.newConditionError())

@@ -41,6 +41,7 @@ func (o *Outbox) canExtendChain(queue *keyQueue, count int, valueBytes uint64) b
 
 // findChainable returns the pending write after the first count, which are in flight, if it may be sent behind them.
 // It is sent once for each send of its predecessor, so it needs no backoff. A conditional write is not, because it could not move down.
+// Both must have the same KnownVersion, so that a holder which breaks the chain of one breaks that of the other.
 func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 	if count == len(queue.pending) || !o.canExtendChain(queue, count, queue.pending[count].ValueBytes) {
 		return nil
@@ -50,7 +51,7 @@ func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 		return nil // No chain starts behind a write whose call has failed, so the later one can still be canceled at once.
 	}
 	if next.sender != nil || next.link.previousID == previous.link.id || !next.IsQueued || !next.IsUnconditional || !o.canSign(next) ||
-		next.Write.Version != previous.Write.Version+1 || next.KnownVersion < previous.KnownVersion ||
+		next.Write.Version != previous.Write.Version+1 || next.KnownVersion != previous.KnownVersion ||
 		o.isForEarlierLog(next) || next.Write.RegistrationVersion != previous.Write.RegistrationVersion {
 		return nil
 	}
@@ -127,6 +128,17 @@ func (o *Outbox) moveWritesUp(queue *keyQueue) {
 			o.stopWrite(pending, newConflictError(queue.key, queue.version))
 		}
 	}
+}
+
+// needsHolder reports whether moveWritesUp would stop a write of queue for a version that an earlier write of the client may hold.
+// The first pending write then keeps its version, and the response to it shows the holder.
+func (o *Outbox) needsHolder(queue *keyQueue) bool {
+	return slices.ContainsFunc(queue.pending, func(pending *write) bool {
+		return pending.KnownVersion < queue.version && (!pending.canRetry() || pending.mayApply())
+	}) && slices.ContainsFunc(o.writes, func(own *write) bool {
+		return own.Write.Key == queue.key && own.Sequence < queue.pending[0].Sequence && own.mayApply() &&
+			(own.Write.Version == queue.version || own.ChainedVersions.contains(queue.version))
+	})
 }
 
 // isEvictable reports whether the outbox may forget finished. If a withdrawn write were forgotten and then

@@ -90,13 +90,8 @@ func checkPipelinedSeed(t *testing.T, seed uint64) int {
 func TestRestartMayLoseTheResultOfASavedWrite(t *testing.T) { checkPipelinedSeed(t, 163776) }
 
 func TestPipelinedWriteEndsOnlyWithACause(t *testing.T) {
-	for name, seed := range map[string]uint64{"failed behind a canceled write": 131551, "failed behind a refused write": 146657, "superseded without pruning": 180396} {
-		t.Run(name, func(t *testing.T) {
-			m := newPipelinedModel(t, seed)
-			m.expectsFailure = true
-			m.runAndCheck()
-			testutil.ExpectFailure(t, m.failure)
-		})
+	for _, seed := range []uint64{131551, 146657, 180396} {
+		checkPipelinedSeed(t, seed)
 	}
 }
 
@@ -139,8 +134,8 @@ type operation struct {
 	// state is the latest one reported. isRefused says that a report promised that it never applies.
 	state                                outbox.State
 	isRefused, isCanceled, isReplacement bool
-	// awaitsCollection says that it was last listed with a receipt, which only its running call would return.
-	awaitsCollection bool
+	// hasListedReceipt says that it was last listed with a receipt. hasLostCaller says that a restart has then ended its running call.
+	hasListedReceipt, hasLostCaller bool
 	// blocksDeletion says that it was withdrawn for lack of space.
 	blocksDeletion bool
 	// isSavedInEarlierLog says that the store had its receipt at a migration, and that the old log saved it.
@@ -173,10 +168,7 @@ type model struct {
 	testDriver
 	faults
 	modelServer
-	limits outbox.Limits
-	// expectsFailure makes requiref store its first failure in failure, and continue.
-	expectsFailure        bool
-	failure               error
+	limits                outbox.Limits
 	seed                  uint64
 	random                *rand.Rand
 	trace                 []string
@@ -210,9 +202,7 @@ func (m *model) tracef(format string, arguments ...any) {
 }
 
 func (m *model) requiref(condition bool, format string, arguments ...any) {
-	if !condition && m.expectsFailure {
-		m.failure = cmp.Or(m.failure, fmt.Errorf(format, arguments...))
-	} else if !condition {
+	if !condition {
 		m.t.Fatalf("%s\nseed %d, %+v: %s", strings.Join(m.trace, "\n"), m.seed, m.faults, fmt.Sprintf(format, arguments...))
 	}
 }
@@ -310,10 +300,16 @@ func (m *model) restart() {
 		m.signer = protocol.PublicKey{}
 	}
 	m.tracef("restart, with key %d", m.signer[0])
+	for _, call := range m.calls {
+		for _, awaited := range call.operations {
+			awaited.hasLostCaller = awaited.hasListedReceipt
+		}
+	}
 	m.calls = []*modelCall{{id: outbox.Background}}
 	for _, record := range m.listRecords() {
 		// The application may see a receipt before it is stored.
 		restored := m.findOperation(record.Write.OperationID)
+		restored.hasLostCaller = false
 		m.requiref(m.isOnBackup || restored.state == record.State || slices.Contains(laterStates[restored.state], record.State),
 			"a restart moves write %d back from %s to %s", restored.number, restored.state, record.State)
 		if restored.state, restored.isConfirmed = record.State, record.State == outbox.Receipted && record.IsConfirmed; record.State == outbox.Pending || record.State == outbox.Withdrawn {
@@ -354,7 +350,7 @@ func (m *model) recordEffects(effects *outbox.Effects) {
 	for listed := range m.ListWrites() {
 		own := m.findOperation(listed.Write.OperationID)
 		m.checkStatus(own, listed)
-		own.awaitsCollection = !listed.IsDetached && (listed.State == outbox.Receipted || listed.State == outbox.Saved)
+		own.hasListedReceipt = listed.State == outbox.Receipted || listed.State == outbox.Saved
 	}
 }
 
@@ -549,13 +545,11 @@ func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
 
 func (m *model) checkOutcomes() {
 	for _, checked := range m.operations {
-		status, isFound := m.FindWrite(checked.OperationID)
-		if isFound {
+		if status, isFound := m.FindWrite(checked.OperationID); isFound {
 			m.recordReport(checked, &status)
 		}
 		// A restart ends the call that would have returned the receipt of a write that is saved and removed.
-		hasLostCaller := checked.awaitsCollection && checked.applied != nil && !isFound
-		m.requiref(checked.state != outbox.Pending || hasLostCaller, "write %d has no outcome", checked.number)
+		m.requiref(checked.state != outbox.Pending || checked.hasLostCaller, "write %d has no outcome", checked.number)
 		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
 	}
 }

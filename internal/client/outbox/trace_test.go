@@ -168,6 +168,7 @@ var tracedTests = []func(*testing.T){
 	TestOverlappingPutsDoNotUndoAnotherClientsDeletion,
 	TestCancelingOneOfTwoOverlappingPutsKeepsTheOther,
 	TestUnsentWriteMovesUpWithoutAnotherRead,
+	TestPipelinedWriteEndsOnlyWithACause,
 	TestDeletionFollowsATimedOutPutEvenWithoutTheSigningKey,
 	TestTimedOutPutsDoNotUndoAnotherClientsDeletion,
 	TestNewWriteSendsTheEarlierOnesOfItsKeyFirst,

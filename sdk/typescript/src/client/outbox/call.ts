@@ -3,7 +3,7 @@ import { type Hex, ZERO_HASH } from "../../protocol/bytes.js";
 import { describeError } from "../../protocol/check.js";
 import type { Write } from "../../protocol/write.js";
 import { UnknownOutcomeError } from "../results.js";
-import { canExtendChain, countInFlight, moveWritesUp } from "./chain.js";
+import { canExtendChain, countInFlight, moveWritesUp, needsHolder } from "./chain.js";
 import { createConditionError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
@@ -129,7 +129,7 @@ export function advanceTask(outbox: Outbox, task: Task, remainingMs: number): vo
   const { keyQueue: queue, expectedVersion } = task;
   const unsent = findUnsent(task);
   const isConditional = expectedVersion !== undefined;
-  if (unsent && !isConditional && unsent.write.version <= queue.version) moveWritesUp(outbox, queue);
+  if (unsent && !isConditional && unsent.write.version <= queue.version && !needsHolder(outbox, queue)) moveWritesUp(outbox, queue);
   else if (unsent && isConditional && expectedVersion < queue.version)
     stopWrite(outbox, unsent, createConditionError(queue, expectedVersion));
   else if (isBacklogged(outbox, task, remainingMs)) {

@@ -52,6 +52,7 @@ export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, v
 /**
  * Returns the pending write after the first `count`, which are in flight, if it may be sent behind them.
  * It is sent once for each send of its predecessor, so it needs no backoff. A conditional write is not, because it could not move down.
+ * Both must have the same `knownVersion`, so that a holder which breaks the chain of one breaks that of the other.
  */
 export function findChainable(outbox: Outbox, queue: KeyQueue, count: number): OwnWrite | undefined {
   const [previous, next] = [queue.pendingWrites[count - 1], queue.pendingWrites[count]];
@@ -61,7 +62,7 @@ export function findChainable(outbox: Outbox, queue: KeyQueue, count: number): O
   const isDue = !next.runningSend && next.previousSendId !== previous.sendId && next.isQueued && next.isUnconditional;
   const follows =
     next.write.version === previous.write.version + 1 &&
-    next.knownVersion >= previous.knownVersion &&
+    next.knownVersion === previous.knownVersion &&
     next.write.registrationVersion === previous.write.registrationVersion;
   return isDue && follows && canSign(outbox, next) && !isForEarlierLog(outbox, next) ? next : undefined;
 }
@@ -128,6 +129,18 @@ export function moveWritesUp(outbox: Outbox, queue: KeyQueue): void {
     if (canRetry(pending) && !mayApply(pending)) reopenWrite(outbox, pending, queue.version);
     else stopWrite(outbox, pending, createConflictError(queue));
   }
+}
+
+/**
+ * Reports whether {@link moveWritesUp} would stop a write of `queue` for a version that an earlier write of the client may hold.
+ * The first pending write then keeps its version, and the response to it shows the holder.
+ */
+export function needsHolder(outbox: Outbox, { key, version, pendingWrites }: KeyQueue): boolean {
+  const isEarlier = (own: OwnWrite) => own.write.key === key && own.sequence < getElement(pendingWrites, 0).sequence;
+  return (
+    pendingWrites.some((pending) => pending.knownVersion < version && (!canRetry(pending) || mayApply(pending))) &&
+    outbox.listedWrites.some((own) => isEarlier(own) && mayApply(own) && (own.write.version === version || isChainedVersion(own, version)))
+  );
 }
 
 /**
