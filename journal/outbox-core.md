@@ -51,5 +51,8 @@ The plan was to sign each queued write with its predecessor's hash, and to let t
 
 Four of about 75,000 seeds failed.
 
-- **"No outcome."** In the traced seed, a write was receipted and removed from the outbox before its call had collected the result, and then the client restarted. The write had applied, and its outcome belonged to a caller that no longer existed. The model was wrong to require a report, and now excuses an applied write that was last listed with a receipt for its running call.
-- **A conflict with the client's own write.** An unconfirmed receipt of a withdrawn write raises the queue's version, but not the known version of the later writes, so `moveWritesUp` stops those without a caller. Not raising the queue's version corrected seed 131551, but not 146657, and was not kept.
+- **"No outcome."** In the traced seed, a write was receipted and removed from the outbox before its call had collected the result, and then the client restarted. The write had applied, and its outcome belonged to a caller that no longer existed. The model was wrong to require a report, and now excuses a write that was listed with a receipt when a restart ended its call. The first exemption was weaker: it needed no restart, and trusted the core's own `IsDetached`.
+- **A conflict with the client's own write.** An unconfirmed receipt of a withdrawn write raises the queue's version, but not the known version of the later writes, so `moveWritesUp` stops those without a caller. Not raising the queue's version corrected seed 131551, but not 146657, where a plain read raises it. A version alone does not tell whose write has it. So the first write now keeps its version if an earlier write of the client may hold the key's, and the response shows the holder. Doing that whenever a write would be stopped is simpler, but a pruned holder would then leave the first write's outcome unknown.
+- **`superseded` behind a broken chain.** A write that knew another client's version 4 was chained behind writes that did not. That holder broke their chains and not its own, so its chained version stayed possible until it was pruned. A chain now needs one known version. Deducing the break from the predecessors' states was not built, because a mistake there reports an applied write as failed.
+
+Seeds 0 to 299,999 then passed.

@@ -43,7 +43,20 @@ That was the first design, because a shared request has one caller's deadline. I
 Each is one run on 8 cores of a busy machine. An HTTP/1.1 call takes a connection, and the pool opens four at a time, so the key got about 100 writes a second at first. The backlog was then spread over the replicas and hedged.
 Writes that a server held for their predecessors kept the connections for which those predecessors waited, until the hold expired after 1 s.
 That can still happen once at the start of a burst. The goroutines of a chain reach the pool in any order, and it opens no further connection while two are silent. At 150 ms the p99 of the first 2 s was 1.0 s. Sending in order would need a signal from the transport that a request is written.
-The TypeScript SDK still sends one request for each write, over HTTP/2. Its rate is not measured.
+
+## TypeScript
+
+It kept one request for each write, on the guess that HTTP/2 makes requests cheap. But a request links at most 16 views, so a client has 16 in flight, or under 107 a second at 150 ms. A busy key also took all of them from the other keys.
+One Node.js client with a `MemoryStore` wrote one key for 8 s under `require`, with 150 ms added to each request. It shared 4 cores with its devnet and other tests, at a load average of up to 107.
+
+| Change | 200 writes a second offered |
+| --- | --- |
+| Before | 1,377 of 1,600 calls failed |
+| Up to 6 requests of up to 64 writes | 648 failed. Each transaction copied every waiting call for its undo, which took 8 of 24 s of the main thread |
+| A call or task is copied only when it changes | None failed in two runs, with medians of 389 and 333 ms, and about 5 ms of CPU for each write |
+
+A call with its own `signal` has no known deadline, so the outbox could not shed a backlog of writes that are not chained. Each call then reached the head of its queue with no time left. The driver now takes the longest of the key's last three aborted calls as the timeout, until the backlog ends.
+A call with a longer timeout can be shed by that estimate. Its error then says that it was not written.
 
 ## What the model found
 

@@ -170,7 +170,7 @@ export class ModelProvider {
     const isConfirmed = !this.lacksQuorum && !isForged && !this.drawFault("forgery", 5);
     const results =
       exchange.kind === "write"
-        ? [this.#answerWrite(exchange.request, isForged)]
+        ? this.#answerWrites(exchange.request, isForged)
         : decode(ReadRequest, exchange.request).queries.map(({ key }) => this.#answerRead(key));
     const response = { checkpoint: HEAD, tick: { ...createEntry(), timestampMs: this.#tickCount++ }, results } as unknown as Receipt;
     await this.#crossNetwork(scope);
@@ -215,13 +215,18 @@ export class ModelProvider {
     return { state: { record: this.listRecords(key).at(-1) }, value: Buffer.from("replacement") };
   }
 
-  /** A forged answer shows another holder on a private branch. */
-  #answerWrite(request: Uint8Array, isForged: boolean) {
-    const { write, value } = getElement(decode(WriteRequest, request).writes, 0);
-    this.received.push(write);
+  #answerWrites(request: Uint8Array, isForged: boolean) {
+    const { writes } = decode(WriteRequest, request);
+    const hasLargeValue = writes.some(({ value }) => value.length > MAX_VALUE_BYTES);
+    this.received.push(...writes.map(({ write }) => write));
     if (this.drawFault("loss", 3)) throw new TallyrodError("unavailable", "the request was delayed");
-    if (value.length > MAX_VALUE_BYTES && !this.hasLowDisks) throw new StatusError(413, "proxy", "too large");
-    if (value.length > MAX_VALUE_BYTES && !this.isHealthy) throw new StatusError(424, "server", "no space");
+    if (hasLargeValue && !this.hasLowDisks) throw new StatusError(413, "proxy", "too large");
+    if (hasLargeValue && !this.isHealthy) throw new StatusError(424, "server", "no space");
+    return writes.map(({ write }) => this.#answerWrite(write, isForged));
+  }
+
+  /** A forged answer shows another holder on a private branch. */
+  #answerWrite(write: Write, isForged: boolean) {
     if (!this.drawFault("refusal", 6)) this.applyWrite(write);
     const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
     const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);

@@ -72,6 +72,8 @@ class Model {
   readonly #canceledIds = new Set<Hex>();
   /** The copies of a current value that cancellations have written. */
   readonly #replacementIds = new Set<Hex>();
+  /** Any tab's latest report of each write's receipt, since its latest withdrawal. */
+  readonly #receiptedStatuses = new Map<Hex, WriteStatus>();
   readonly #confirmedIds = new Set<Hex>();
   readonly #failedIds = new Set<Hex>();
   readonly #registrationVersions = new Map<Hex, number>();
@@ -124,6 +126,8 @@ class Model {
     const reportedStatuses = new Map<Hex, WriteStatus>();
     const onWriteState = (status: WriteStatus): void => {
       this.#checkTransition(reportedStatuses.get(status.operationId), status);
+      if (status.state === "receipted") this.#receiptedStatuses.set(status.operationId, status);
+      if (status.state === "withdrawn") this.#receiptedStatuses.delete(status.operationId);
       reportedStatuses.set(status.operationId, status);
       if (recordsStatuses) this.#recordStatus(status);
     };
@@ -389,6 +393,9 @@ class Model {
   #checkTransition(previous: WriteStatus | undefined, status: WriteStatus): void {
     const { provider } = this;
     if (!previous || previous.state === "pending" || (previous.state === "withdrawn" && status.state !== "pending")) return;
+    // A tab misses a receipt that another tab obtains and a successor then takes back.
+    const receipted = this.#receiptedStatuses.get(status.operationId);
+    if (previous.state === "withdrawn" && receipted) previous = receipted;
     const mayBeLost = previous.receipt?.log !== provider.log.id && !(previous.confirmed && provider.keepsConfirmedWrites);
     const isAllowed = previous.state === "receipted" && (status.state === "saved" || mayBeLost);
     this.#check(isAllowed, `${this.#describeWrite(status)} moves from ${previous.state} to ${status.state}`);
@@ -760,5 +767,14 @@ test("the backlog of a key ends with its cause", (context) => runInVirtualTime(c
 
 test("chained writes of a slow key form no backlog", (context) => runInVirtualTime(context, () => checkRecoveryFromBacklog(false, true)));
 
+test("the chained writes of a busy key share requests", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, deleteKey } = openHealthyModel();
+    Object.assign(provider, { hasFormat2: true, writeDelayMs: 1000 });
+    const sends = context.mock.method(provider, "run");
+    await Promise.all(Array.from({ length: 100 }, (_, index) => sleep(5 * index).then(() => deleteKey(tab))));
+    assert.ok(sends.mock.callCount() < 50, `100 writes took ${sends.mock.callCount()} requests`);
+  }));
+
 test("the backlog of a key ends with its cause if the calls have signals", (context) =>
-  runInVirtualTime(context, () => expectFailure(() => checkRecoveryFromBacklog(false))));
+  runInVirtualTime(context, () => checkRecoveryFromBacklog(false)));

@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
-import { detachCall, failTask, type OutboxCall, recordForcedDeletion, submitMutation } from "../src/client/outbox/call.js";
+import { addCall, detachCall, failTask, type OutboxCall, recordForcedDeletion, submitMutation } from "../src/client/outbox/call.js";
 import { finishValueFetch, getCancellationResult, startCancellation } from "../src/client/outbox/cancel.js";
 import { createOutbox, handleEvent, type Outbox } from "../src/client/outbox/outbox.js";
 import { recordConfirmations, recordProgress } from "../src/client/outbox/progress.js";
@@ -212,6 +212,7 @@ class TraceDriver {
       versionLifetimeMs: config.getNumber("versionLifetime"),
       maxSentVersionAgeMs: config.getNumber("maxSentVersionAge"),
       maxRequestWrites: config.getNumber("maxRequestWrites"),
+      maxBackgroundKeys: config.getNumber("maxRequestWrites"),
       maxChainWrites: config.getNumber("maxChainWrites"),
       maxChainRequests: config.getNumber("maxChainRequests"),
       maxChainedValueBytes: config.getNumber("maxChainedValueBytes"),
@@ -233,13 +234,15 @@ class TraceDriver {
   replayEvent(now: number, type: string, event: GoStruct): Effects {
     const outbox = this.#outbox;
     const id = event.getNumber("call");
-    const call = this.#calls.get(id) ?? {
-      tasks: [],
-      isBackground: id === 0,
-      requiresConfirmation: event.hasField("requiresConfirmation"),
-      repeatTimeoutMs: event.getNumber("repeatTimeout") || undefined,
-      replacementId: event.getText("replacementId", 16),
-    };
+    const call =
+      this.#calls.get(id) ??
+      addCall(outbox, {
+        isBackground: id === 0,
+        requiresConfirmation: event.hasField("requiresConfirmation"),
+        skipsConfirmation: event.hasField("skipsConfirmation"),
+        repeatTimeoutMs: event.getNumber("repeatTimeout") || undefined,
+        replacementId: event.getText("replacementId", 16),
+      });
     this.#calls.set(id, call);
     outbox.runningCalls.add(call);
     outbox.isBackgroundWoken = false;

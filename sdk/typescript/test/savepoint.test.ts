@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { addCall } from "../src/client/outbox/call.js";
 import { createOutbox, type OutboxConfig } from "../src/client/outbox/outbox.js";
 import type { OwnWrite } from "../src/client/outbox/record.js";
 import { createSavepoint } from "../src/client/outbox/savepoint.js";
@@ -34,4 +35,15 @@ test("a rollback restores the write index and the archive's order of eviction", 
   rollBack();
   assert.deepEqual([...outbox.writesById.keys()].sort(), ["00", "01"]);
   assert.deepEqual([...outbox.archivedWrites], [0, 1].map(createArchivedWrite));
+});
+
+test("a savepoint copies only the calls that change", () => {
+  const outbox = createFullOutbox();
+  const changed = addCall(outbox, {});
+  for (let count = 0; count < 100; count++) addCall(outbox, {});
+  const rollBack = createSavepoint(outbox);
+  changed.isWoken = true;
+  assert.ok(outbox.savedFields.size < 10, `the savepoint has ${outbox.savedFields.size} objects`);
+  rollBack();
+  assert.equal(changed.isWoken, undefined);
 });

@@ -97,12 +97,13 @@ export class OutboxStore {
       maxKnownVersions: 1 << 16,
       versionLifetimeMs: 600_000,
       maxSentVersionAgeMs: 5000,
-      maxRequestWrites: 1, // Keys are resent concurrently instead, so that a request which hangs delays no other key.
+      maxRequestWrites: 64,
+      maxBackgroundKeys: 1, // Keys are resent concurrently instead, so that a request which hangs delays no other key.
       maxChainWrites: 256,
-      maxChainRequests: 64, // Each has one write, and an HTTP/2 connection has 100 streams.
+      maxChainRequests: 6, // Leaves most of the client's concurrent requests to other keys.
       maxChainedValueBytes: 32 << 10,
       maxSearchedVersions: 17,
-      minSplitBytes: 0,
+      minSplitBytes: 256 << 10,
       maxRefusals: 3,
       minResendDelayMs: 250,
       maxResendDelayMs: 8000,
@@ -147,9 +148,14 @@ export class OutboxStore {
       const step: Step = { event: (outbox) => (result = event(outbox)), signatures: signingScope && signatures };
       await this.#batcher.addItem(step);
       if (!step.unsignedWrites || !options.signer || !signingScope) return result;
-      for (const write of step.unsignedWrites) {
-        if (!signatures.has(hashWrite(write)))
-          signatures.set(hashWrite(write), (await signingScope.wait(signWrite(options.signer, network.log, write))).signature);
+      // A chained write has named the hash that its predecessor had without a signature.
+      const signedHashes = new Map<Hex | undefined, Hex>();
+      for (const unsigned of step.unsignedWrites) {
+        const write = { ...unsigned, predecessor: signedHashes.get(unsigned.predecessor) ?? unsigned.predecessor };
+        const hash = hashWrite(write);
+        const signature = signatures.get(hash) ?? (await signingScope.wait(signWrite(options.signer, network.log, write))).signature;
+        signatures.set(hash, signature);
+        signedHashes.set(hashWrite(unsigned), hashWrite({ ...write, signature }));
       }
     }
   }

@@ -10,7 +10,7 @@ import type { Exchanger } from "./exchange.js";
 import { DeletionForcer } from "./forced.js";
 import { DEFAULT_TIMEOUT_MS } from "./options.js";
 import { generateId, type OutboxStore } from "./outbox-store.js";
-import { advanceTask, type CallResult, detachCall, type Mutation, type OutboxCall, submitMutation } from "./outbox/call.js";
+import { addCall, advanceTask, type CallResult, detachCall, type Mutation, type OutboxCall, submitMutation } from "./outbox/call.js";
 import { getCancellationResult, startCancellation } from "./outbox/cancel.js";
 import type { Outbox } from "./outbox/outbox.js";
 import { getStatus, RECORD_OVERHEAD_BYTES, type WriteRecord } from "./outbox/record.js";
@@ -139,7 +139,10 @@ export class Publisher {
     getResult: (coreCall: OutboxCall) => CallResult | undefined,
   ): Promise<CallResult> {
     const { outbox, sender } = this;
-    const coreCall: OutboxCall = { tasks: [], requiresConfirmation: call.policy === "require" };
+    const coreCall = addCall(outbox.core, {
+      requiresConfirmation: call.policy === "require",
+      skipsConfirmation: call.policy === "background",
+    });
     const writeCall = { ...call, coreCall };
     const deleteCall = () => outbox.core.runningCalls.delete(coreCall);
     /** A commit may have stored `polledRecord`, even if it has outlasted the call or failed. */
@@ -150,7 +153,6 @@ export class Publisher {
       const own = coreCall.canceledWrite ?? coreCall.tasks[0]?.ownWrite;
       if (own) progress.polledRecord = { ...own };
     };
-    outbox.core.runningCalls.add(coreCall);
     try {
       await startCall(coreCall);
       for (;;) {
@@ -159,6 +161,7 @@ export class Publisher {
         await (request ? sender.performRequest(writeCall, request) : sender.waitForWakeup(call.scope, () => !!coreCall.isWoken, wakeAt));
       }
     } catch (error) {
+      if (call.scope.signal.aborted && !call.scope.deadline) sender.signalTimeouts.recordAbort(coreCall);
       const endCall = (core: Outbox) => {
         const [task] = coreCall.tasks;
         progress.isStoreCurrent = true;

@@ -3,6 +3,7 @@ import { Semaphore } from "../concurrency/semaphore.js";
 import type { Context } from "./context.js";
 import { DEFAULT_TIMEOUT_MS } from "./options.js";
 import type { OutboxStore } from "./outbox-store.js";
+import { addCall } from "./outbox/call.js";
 import type { OutboxRequest } from "./outbox/request.js";
 import { endRequest, type Sender, type WriteCall } from "./send.js";
 
@@ -20,7 +21,7 @@ function computeTimeout({ options, network }: Context, { core }: OutboxStore, re
   const factor = 4 ** Math.min((request.busyQueues[0] ?? core.searchBackoff).retryDelayMs / core.minResendDelayMs, 2);
   return Math.round(
     DEFAULT_TIMEOUT_MS +
-      factor * (request.sentRecords[0]?.valueByteCount ?? 0) * RESEND_TIMEOUT_MS_PER_BYTE +
+      factor * request.sentRecords.reduce((sum, { valueByteCount }) => sum + valueByteCount, 0) * RESEND_TIMEOUT_MS_PER_BYTE +
       (factor - 1) * RESEND_ROUND_TRIPS * network.nodes.roundTrip.estimateMs +
       // After a violation, an inspection waits until its read is saved.
       (options.continueAfterViolation ? network.epochMs : 0),
@@ -43,10 +44,9 @@ export function resendWrites(context: Context, outbox: OutboxStore, sender: Send
     }
   };
   const runCall = async (scope: Scope) => {
-    const coreCall = { tasks: [], isBackground: true };
+    const coreCall = addCall(core, { isBackground: true });
     const call: WriteCall = { scope, policy: "wait", isWrite: true, coreCall };
     const deleteCall = () => core.runningCalls.delete(coreCall);
-    core.runningCalls.add(coreCall);
     try {
       const request = await polls.run(() => waitForRequest(call), scope);
       await sender.performRequest(call, request, computeTimeout(context, outbox, request), onError);

@@ -2,6 +2,7 @@ import { runDetached, type Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
 import { getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
+import { narrowProof } from "../protocol/merkle.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
 import { ACTIVATION_KEY, describeVersion, hasFormat2, type Write } from "../protocol/write.js";
 import { StatusError } from "../routing/status-error.js";
@@ -12,10 +13,11 @@ import { getPendingPrefix, VALUE_PREFIX } from "./outbox-entry.js";
 import type { OutboxEvent, OutboxStore } from "./outbox-store.js";
 import { detachCall, type OutboxCall } from "./outbox/call.js";
 import { finishValueFetch } from "./outbox/cancel.js";
+import { isAwaitedByAnother } from "./outbox/chain.js";
 import { isOwnHolder } from "./outbox/history.js";
 import type { Outbox } from "./outbox/outbox.js";
 import { signIfPossible } from "./outbox/queue.js";
-import { isUnresolved } from "./outbox/record.js";
+import { isUnresolved, type OwnWrite } from "./outbox/record.js";
 import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
 import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
 import { completeSharedWrite } from "./outbox/table.js";
@@ -23,6 +25,7 @@ import type { Call } from "./policy.js";
 import { buildReceipt, readItems, type ReadRecords, readRecords } from "./read.js";
 import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
 import { logOperation, type Session } from "./session.js";
+import { SignalTimeouts } from "./signal-timeouts.js";
 
 /** Ends a request without counting as its failure, because its write is no longer to be sent by that call. */
 const INTERRUPTED = new Error("the request was interrupted");
@@ -38,6 +41,9 @@ export interface WriteCall extends Call {
 export function endRequest(outbox: Outbox, call: OutboxCall, error: unknown): void {
   const sentWrites = call.runningRequest?.sentWrites ?? [];
   if (call.runningRequest?.sendAnswer) {
+    // The error concerns this call alone, so each other call applies its own policy to its receipt.
+    for (const sent of sentWrites.filter((carried) => carried.receipt && isAwaitedByAnother(carried, call)))
+      completeSharedWrite(outbox, Object.assign(sent, { isSentElsewhere: true }));
     finishSend(outbox, call, false, error);
     if (error !== INTERRUPTED) detachCall(outbox, call, error);
   } else if (call.runningRequest) (error === INTERRUPTED ? finishRequest : failRequest)(outbox, call, error);
@@ -46,6 +52,7 @@ export function endRequest(outbox: Outbox, call: OutboxCall, error: unknown): vo
 
 /** Performs the requests of the outbox's core, and gives it their verified responses. */
 export class Sender {
+  readonly signalTimeouts = new SignalTimeouts();
   /** The running background requests by the key that they keep busy. */
   readonly #resends = new Map<string | undefined, Scope>();
   /** Says that a confirmed read has shown whether the log is upgraded to entry format 2. */
@@ -68,7 +75,7 @@ export class Sender {
   /** Polls a call. It signs every pending write of its key, so that a tab without a signer can send those. */
   async pollCall({ scope, coreCall }: WriteCall, onPoll?: () => void): Promise<PollResult> {
     const event = (outbox: Outbox) => {
-      const polled = pollCall(outbox, coreCall, scope.deadline?.remainingMs ?? Infinity);
+      const polled = pollCall(outbox, coreCall, scope.deadline?.remainingMs ?? this.signalTimeouts.estimateRemainingMs(coreCall));
       const key = (coreCall.tasks[0] ?? coreCall.canceledWrite?.write ?? polled.request?.busyQueues[0])?.key ?? "";
       for (const pending of outbox.queues.get(key)?.pendingWrites ?? []) {
         const { write } = pending;
@@ -113,7 +120,7 @@ export class Sender {
       );
       this.#resends.set(resentKey, scope);
       const limited = { ...call, scope, retryStop: retryStop.signal };
-      return request.kind === "send" ? this.#sendWrite(limited, request) : this.#readForOutbox(limited, request);
+      return request.kind === "send" ? this.#sendWrites(limited, request) : this.#readForOutbox(limited, request);
     };
     const event = await call.scope.run(runRequest, { timeoutMs }).catch((error: unknown): OutboxEvent => {
       if (call.scope.signal.aborted) throw error;
@@ -148,24 +155,23 @@ export class Sender {
   }
 
   /** A retry reuses the signed write, so it is applied at most once. Any tab may withdraw the write, so each attempt first checks the store. */
-  async #sendWrite(call: WriteCall, send: OutboxRequest): Promise<OutboxEvent> {
+  async #sendWrites(call: WriteCall, send: OutboxRequest): Promise<OutboxEvent> {
     const { scope, coreCall } = call;
     const { state, network } = this.context;
-    const { write, valueByteCount } = getElement(send.sentRecords, 0);
-    const value =
-      valueByteCount === 0
-        ? new Uint8Array()
-        : (send.sentWrites[0]?.waitingTask?.value ?? (await scope.wait(state.store.get(VALUE_PREFIX + write.operationId))));
     const stopIfOutdated = async () => {
-      if (send.logId !== network.log.id || !(await state.store.get(getPendingPrefix(write.key) + write.operationId)))
-        scope.cancel(INTERRUPTED);
+      const markers = send.sentRecords.map(({ write }) => state.store.get(getPendingPrefix(write.key) + write.operationId));
+      if ((await Promise.all(markers)).includes(undefined) || send.logId !== network.log.id) scope.cancel(INTERRUPTED);
     };
-    if (!value) {
-      await scope.wait(stopIfOutdated());
+    const loadValue = async ({ write, valueByteCount, waitingTask }: OwnWrite) => {
+      const value =
+        valueByteCount === 0 ? new Uint8Array() : (waitingTask?.value ?? (await state.store.get(VALUE_PREFIX + write.operationId)));
+      if (value) return { write, value };
+      await stopIfOutdated();
       throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
-    }
+    };
+    const writes = await scope.wait(Promise.all(send.sentRecords.map(loadValue)));
     const { isConfirmed, server } = await this.exchanger.run(call, WriteResponse, (views) => {
-      const request = { writes: [{ write, value }], views: listViews(views) };
+      const request = { writes, views: listViews(views) };
       return {
         kind: "write",
         request: encode(WriteRequest, request),
@@ -173,16 +179,20 @@ export class Sender {
         beforeAttempt: () => isFulfilled(scope.wait(stopIfOutdated())),
         verify: (log, receipt) => verifyWrite(log, views, request, receipt),
         observe: ({ checkpoint, proof, results }) =>
-          results
-            .slice(0, 1)
-            .flatMap(({ holder }) => (holder ? { checkpoint, ...holder, proof, key: write.key, state: undefined, read: undefined } : [])),
-        onValid: ({ checkpoint, results }, session) => this.#logIfOwn(session, results[0]?.holder?.entry.write, checkpoint),
+          writes.flatMap(({ write: { key } }, index) => {
+            const holder = results[index]?.holder;
+            if (!holder) return [];
+            return { checkpoint, ...holder, proof: narrowProof(proof, checkpoint, holder.index), key, state: undefined, read: undefined };
+          }),
+        onValid: ({ checkpoint, results }, session) =>
+          results.forEach(({ holder }) => this.#logIfOwn(session, holder?.entry.write, checkpoint)),
         onStored: ({ checkpoint, results }, log, hasConfirmation) => {
-          const { holder, latest, refusal } = getElement(results, 0);
-          const holders = [holder, latest].flatMap((held) =>
-            held?.entry.write ? { write: held.entry.write, receipt: buildReceipt(log, checkpoint, held.index, held.entry) } : [],
-          );
-          const refusals = [refusal && new StatusError(refusal.status, "server", refusal.message)];
+          const holders = results
+            .flatMap(({ holder, latest }) => [holder, latest])
+            .flatMap((held) =>
+              held?.entry.write ? { write: held.entry.write, receipt: buildReceipt(log, checkpoint, held.index, held.entry) } : [],
+            );
+          const refusals = results.map(({ refusal }) => refusal && new StatusError(refusal.status, "server", refusal.message));
           return this.commitEvent(scope, (outbox) =>
             recordSendAnswer(outbox, coreCall, { holders, refusals, isConfirmed: hasConfirmation }),
           );

@@ -9,6 +9,7 @@ import type { Outbox } from "./outbox.js";
 import { changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
 import { computeCost, getStatus, mayApply, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
+import { trackAssignments } from "./savepoint.js";
 import { insertWrite } from "./table.js";
 import { findRegistration, isRecent } from "./versions.js";
 
@@ -53,10 +54,11 @@ export interface Task extends Mutation {
 
 /** A group of tasks with distinct keys, whose caller waits for their results. */
 export interface OutboxCall {
-  tasks: Task[];
+  tasks: readonly Task[];
   /** Says that the call serves the writes for which no other call waits. It is done while there are none. */
   isBackground?: boolean;
   requiresConfirmation?: boolean;
+  skipsConfirmation?: boolean;
   runningRequest?: OutboxRequest;
   /** Says that the call must be polled again. The driver clears it. */
   isWoken?: boolean;
@@ -77,6 +79,13 @@ export interface OutboxCall {
   error?: unknown;
 }
 
+/** Returns a new member of `runningCalls`. */
+export function addCall(outbox: Outbox, fields: Partial<OutboxCall>): OutboxCall {
+  const call = trackAssignments(outbox, { tasks: [], ...fields });
+  outbox.runningCalls.add(call);
+  return call;
+}
+
 /** Gives `call` a task that puts `mutation` behind the unresolved writes of its key. */
 export function submitMutation(outbox: Outbox, call: OutboxCall, mutation: Mutation): void {
   const queue = changeQueue(outbox, mutation.key);
@@ -89,8 +98,14 @@ export function submitMutation(outbox: Outbox, call: OutboxCall, mutation: Mutat
   queue.version = Math.max(queue.version, known.version);
   queue.isVersionRecent = isRecent(outbox, known);
   queue.retryAt = 0;
-  const task = { ...mutation, parentCall: call, keyQueue: queue, initialVersion: queue.version, submittedAt: outbox.now };
-  call.tasks.push(task);
+  const task = trackAssignments(outbox, {
+    ...mutation,
+    parentCall: call,
+    keyQueue: queue,
+    initialVersion: queue.version,
+    submittedAt: outbox.now,
+  });
+  call.tasks = [...call.tasks, task];
   queue.waitingTasks.push(task);
 }
 

@@ -77,7 +77,8 @@ export function findChainStart(outbox: Outbox, queue: KeyQueue): OwnWrite | unde
 /** Reports whether a request of `call` that has the predecessor of `next` may also have `next`. It gets the confirmation policy of `call`. */
 export function mayCarry(call: OutboxCall, next: OwnWrite): boolean {
   const other = next.waitingTask?.parentCall ?? call;
-  return other === call || (!call.isBackground && !call.canceledWrite && call.requiresConfirmation === other.requiresConfirmation);
+  const hasSamePolicy = call.requiresConfirmation === other.requiresConfirmation && call.skipsConfirmation === other.skipsConfirmation;
+  return other === call || (!call.isBackground && !call.canceledWrite && hasSamePolicy);
 }
 
 /** Reports whether a call other than `call` waits for the write. */

@@ -22,6 +22,8 @@ export interface Limits {
   /** The age from which a call reads the version again before it sends a write of entry format 1. Pruning or a migration may have removed the entry that would prove a conflict. */
   maxSentVersionAgeMs: number;
   maxRequestWrites: number;
+  /** Bounds the keys in one request of a background call. */
+  maxBackgroundKeys: number;
   /** Bounds the writes of one key that are in flight. A value above `maxChainedValueBytes` is in flight alone. */
   maxChainWrites: number;
   maxChainedValueBytes: number;

@@ -99,14 +99,14 @@ function pollBackground(outbox: Outbox, call: OutboxCall): PollResult {
   outbox.resendOrder = [...resent];
   if (resent.length + searched.length === 0) return { isDone: true };
   if (searched.length > 0 && outbox.searchBackoff.retryAt <= outbox.now)
-    return startInspection(outbox, call, searched.slice(0, outbox.maxRequestWrites), []);
+    return startInspection(outbox, call, searched.slice(0, outbox.maxBackgroundKeys), []);
   return continueRound(outbox, call) ?? waitForRetries(outbox, [...resent, outbox.searchBackoff]);
 }
 
 function continueRound(outbox: Outbox, call: OutboxCall): PollResult | undefined {
   let started: PollResult | undefined;
   while (!started && outbox.resendOrder.length > 0)
-    started = serveQueues(outbox, call, outbox.resendOrder.splice(0, outbox.maxRequestWrites).filter(needsResend));
+    started = serveQueues(outbox, call, outbox.resendOrder.splice(0, outbox.maxBackgroundKeys).filter(needsResend));
   return started;
 }
 

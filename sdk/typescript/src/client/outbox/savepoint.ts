@@ -6,12 +6,7 @@ import type { OwnWrite } from "./record.js";
 /** Returns a function that undoes all later events, until the next savepoint. The version caches keep what they learn meanwhile, which stays true. */
 export function createSavepoint(outbox: Outbox): () => void {
   const queues = [...outbox.queues.values()];
-  const calls = [...outbox.runningCalls].flatMap((call) => [
-    call,
-    ...call.tasks,
-    call.runningRequest,
-    ...(call.runningRequest?.sentWrites ?? []),
-  ]);
+  const requests = [...outbox.runningCalls].flatMap(({ runningRequest }) => runningRequest ?? []);
   outbox.savedFields.clear();
   outbox.savedIndexEntries.clear();
   saveFields(outbox, [
@@ -21,13 +16,24 @@ export function createSavepoint(outbox: Outbox): () => void {
     ...queues.flatMap(listUnresolved),
     ...outbox.finishedWrites,
     ...outbox.unconfirmedWrites,
-    ...calls,
+    ...requests,
+    ...requests.flatMap(({ sentWrites }) => sentWrites),
   ]);
   return () => {
     for (const [operationId, own] of outbox.savedIndexEntries) indexWrite(outbox, operationId, own);
     for (const [original, fields] of outbox.savedFields)
       for (const name in original) (original as Record<string, unknown>)[name] = fields[name];
   };
+}
+
+/** Returns a proxy of `original` that adds it to the savepoint before an assignment. Calls and tasks use it, so that their backlog slows no transaction. */
+export function trackAssignments<T extends object>(outbox: Outbox, original: T): T {
+  return new Proxy(original, {
+    set(target, name, value) {
+      saveFields(outbox, [target]);
+      return Reflect.set(target, name, value);
+    },
+  });
 }
 
 /** Sets the entry of `operationId` in `writesById`, or deletes it if `own` is undefined. The savepoint keeps only the previous entry. */

@@ -1,0 +1,26 @@
+import type { OutboxCall } from "./outbox/call.js";
+import type { KeyQueue } from "./outbox/queue.js";
+
+/** The number of aborted calls that an estimate needs, so that a single cancellation gives none. */
+const SAMPLE_COUNT = 3;
+
+/** Estimates the timeouts of calls with a signal, which does not tell when it aborts. The outbox needs them to shed a key's backlog. */
+export class SignalTimeouts {
+  /** The durations of a key's latest aborted calls. They are dropped with its queue, and so with its backlog. */
+  readonly #durationsMs = new WeakMap<KeyQueue, number[]>();
+
+  /** Takes the fact that the signal of a call has just ended it. */
+  recordAbort({ tasks: [task] }: OutboxCall): void {
+    if (!task) return;
+    const earlier = this.#durationsMs.get(task.keyQueue) ?? [];
+    this.#durationsMs.set(task.keyQueue, [...earlier, performance.now() - task.submittedAt].slice(-SAMPLE_COUNT));
+  }
+
+  /** Returns infinity without an estimate, or if the call has outlasted it. */
+  estimateRemainingMs({ tasks: [task] }: OutboxCall): number {
+    const durationsMs = task && this.#durationsMs.get(task.keyQueue);
+    if (!task || durationsMs?.length !== SAMPLE_COUNT) return Infinity;
+    const remainingMs = task.submittedAt + Math.max(...durationsMs) - performance.now();
+    return remainingMs > 0 ? remainingMs : Infinity;
+  }
+}
