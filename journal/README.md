@@ -5,6 +5,7 @@ One file for each design decision or bug, with the options, their numbers and th
 ## The audit, confirmations and sessions
 
 - [Aggregator bounds under an adaptive provider](aggregator-bounds.md)
+- [An inventory of bounded collections](bounded-collections.md)
 - [Availability certificates](availability-certificates.md)
 - [The client session: core, confirmation and relay](client-session.md)
 - [The Go SDK](client.md)
@@ -343,6 +344,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Migration and upgrades
 
+- [Changes of stored formats up to version 0.4.0](stored-format-changes.md)
 - [Changing the contract's rules](contract-upgrade.md)
 - [Entry format 2](entry-format-2.md)
 - [Migration, the mirror, import and export](migration.md)

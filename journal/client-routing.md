@@ -1,7 +1,7 @@
 # Hedging, retries and failover in the Go SDK
 
 **Decision.** One loop, `routing.Call`, serves servers, aggregators and status queries. It keeps as many attempts running and not late as results are missing. Lateness follows the measured round trip and the bytes that move.
-A client stays with the replica that answered it last. [protocol.md](../docs/protocol.md#routing) has the rules.
+A client stays with the replica that answered it last. [The package comment](../internal/net/routing/doc.go) has the rules.
 
 ## Problem
 

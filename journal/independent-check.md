@@ -266,7 +266,7 @@ Their process was killed every 41 s, or lost power with its machine. Their opera
 | A client is online only for its operations and one attestation | Requirements, G5 | Coverage by both, the rate by the product's |
 | No verdict is guessed during a ledger outage | Requirements, G6 | Both |
 | Audit work does not grow, and fits the ledger's 200 writes/s | Requirements, G7 | The product's checker |
-| 3 voters tolerate one fault and 5 two; an empty or old disk catches up; a full disk loses nothing; service resumes after every node restarts | [nodes.md](../docs/nodes.md) | Completion and the checks above, under those faults |
+| 3 voters tolerate one fault and 5 two; an empty or old disk catches up; a full disk loses nothing; service resumes after every node restarts | [runbook.md](../docs/runbook.md#server-not-serving) | Completion and the checks above, under those faults |
 | One faulty aggregator of four changes no verdict and keeps G2's deadline | README, A4 | Both, with a lying or omitting aggregator |
 | An SDK's outbox and session outlast a crash | The SDK pages | TypeScript only; the simulated Go clients have no store |
 

@@ -2,7 +2,7 @@
 
 **Decision.** Voters probe each other on separate connections, and replace a leader after 100 ms of silence. A needless election brings back the whole timeout of 300 ms for a minute, and further ones
 double it while the log is busy. Voters also compare the commit delay that each would have as leader, with the kernel's count of lost segments. A leader that is twice as slow as another hands over, and a voter
-that is much slower than a majority refuses clients. docs/nodes.md has the rules. [At peak load](#at-peak-load) has the latest changes; the sections before it describe the first design, whose timeout was 300 or 600 ms.
+that is much slower than a majority refuses clients. [The package comment](../internal/server/replication/doc.go) has the rules. [At peak load](#at-peak-load) has the latest changes; the sections before it describe the first design, whose timeout was 300 or 600 ms.
 
 **Problem.** A leader with 200 ms of delay, 5% loss or a disk of 20 operations a second kept the lead, and any failover took 0.5 to 0.8 s. The Raft library also draws its timeouts
 from a random source that no seed controls.

@@ -44,6 +44,16 @@ A provider that answers the probe and withholds only the value still fails that 
 
 ## Numbers
 
-[docs/fallback.md](../docs/fallback.md#throughput) has them. The first version carried 17,557 to 24,071 reads a second against a target of 10,000, so it was not tuned.
+One gateway, 100,000 keys of 64 bytes read uniformly on 256 connections. The gateway, `wrk` and a devnet share 8 cores of an AMD EPYC machine whose other cores were busy. The ranges cover three alternating runs of 10 s of `benchmarks/fallback/run.sh`.
+
+| Source | Reads/s | p50 | p99 |
+| --- | --- | --- | --- |
+| Provider, with a stored receipt for each read | 3,299 to 4,731 | 50 to 67 ms | 135 ms to 1.14 s |
+| Aggregators | 12,573 to 13,845 | 17 to 18 ms | 37 to 46 ms |
+| Aggregators, for 90 s from the provider's pause on | 13,161 | 18 ms | 1.17 s |
+
+No read failed. The verdicts of the 30 s epochs came 27 to 30 s apart, and the first `unverified` one after 38 s.
+
+The first version carried 17,557 to 24,071 reads a second against a target of 10,000, so it was not tuned.
 A later build, with forced deletions and the new admission rule, carried 12,573 to 13,845. Reads from the provider fell too, from 6,469-7,093 to 3,299-4,731. The machine was shared, and the cause was not isolated.
 It beats reads from the provider by about three times. The likely causes, not profiled, are the batches and that it stores no receipt. The TypeScript bundle grew by 1,622 gzipped bytes.

@@ -1,7 +1,7 @@
 # What a client may add to an overload
 
 **Decision.** A client has a budget for dials, and a limit of concurrent calls that refusals lower. A refusal with a retry time is the proof that a node is alive.
-[protocol.md](../docs/protocol.md#routing) has the rules, which both SDKs follow.
+[The package comment](../internal/net/routing/doc.go) has the rules, which both SDKs follow.
 
 ## Problem
 

@@ -1,7 +1,7 @@
 # The order of a client's writes
 
 **Decision.** A write behind a pending one of the same key is signed for the next version and stored at once, but is not sent until its predecessor has a receipt.
-A write that no caller waits for never moves past another client's write. [protocol.md](../docs/protocol.md#write-order) has all the rules, and `internal/client/outbox` decides them without I/O.
+A write that no caller waits for never moves past another client's write. [The package comment](../internal/client/outbox/doc.go) has all the rules, and `internal/client/outbox` decides them without I/O.
 
 ## Problem
 

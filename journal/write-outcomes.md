@@ -1,6 +1,6 @@
 # The outcome of a write
 
-**Decision.** A key has one write in flight, and only a confirmed log can show that a sent write never applies. [protocol.md](../docs/protocol.md#write-order) has the rules.
+**Decision.** A key has one write in flight, and only a confirmed log can show that a sent write never applies. [The package comment](../internal/client/outbox/doc.go) has the rules.
 This replaces the sharing of requests in [write-order.md](write-order.md).
 
 ## Problem

@@ -1,5 +1,5 @@
 # Prometheus alert rules for one directory. The thresholds suit the default epoch of 30 s.
-# Each "runbook" is a section of docs/monitoring.md.
+# Each "runbook" is a section of docs/runbook.md.
 groups:
   - name: tallyrod
     rules:

@@ -10,7 +10,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-// The aggregators keep their addresses, keys and data directories, as in docs/data.md.
+// The aggregators keep their addresses, keys and data directories, as in docs/migration.md.
 func TestLongReadHasAProofAfterRotation(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()

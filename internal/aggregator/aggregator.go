@@ -1,6 +1,3 @@
-// Package aggregator is the node that collects attestations, replays the log and
-// posts to the ledger. It connects an audit.Core to the clock, the disk and the
-// network. docs/nodes.md describes it.
 package aggregator
 
 import (

@@ -1,13 +1,3 @@
-// Package contract is the audit contract: a pure, deterministic state machine
-// that every validator executes. It cross-checks the server's commitments
-// against the views that clients attested, and emits verdicts and convictions.
-//
-// A transaction only fills its sender's slot or adds verified facts. Epochs are
-// closed and decided at the end of a block.
-//
-// In reading order: state.go has the state, and contract.go dispatches a transaction
-// to views.go, direct.go, commitments.go, reports.go, configuration.go, proposal.go or upgrade.go.
-// decide.go ends the block. admission.go, query.go, status.go and label.go change no state.
 package contract
 
 import (

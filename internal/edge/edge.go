@@ -1,6 +1,3 @@
-// Package edge is the provider's stateless front end. It holds the clients' connections, asks a server once per tick
-// for all their reads, forwards their other calls, and relays their attestations. It has no signing key and no copy
-// of the directory, and clients verify its responses as they do a server's. See docs/edges.md.
 package edge
 
 import (

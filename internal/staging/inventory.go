@@ -1,8 +1,3 @@
-// Package staging has the cores that put a large value on disks before its write is ordered.
-//
-// An Upload runs on the replica that received the write, and collects an availability certificate.
-// An Inventory runs on each voter and member, and decides which staged values that node accepts and deletes.
-// Both measure time in log entries, so no clock can make a node delete a value that the log may still need.
 package staging
 
 import (

@@ -7,7 +7,7 @@ import (
 )
 
 // Limits holds every bound of a Core. A zero field selects the default, which is
-// also the largest value that peers accept. docs/bounds.md says what happens at each bound.
+// also the largest value that peers accept. journal/bounded-collections.md says what happens at each bound.
 type Limits struct {
 	// Views bounds the views in memory that are beyond the log, and separately those within it. Further ones overflow to disk.
 	Views int

@@ -1,12 +1,3 @@
-// Package outbox is the pure core of a client's writes. It decides which version each mutation gets,
-// what is sent in which request, and what a response means. docs/protocol.md specifies these rules.
-//
-// [Outbox.Handle] is the only method that changes an Outbox: it takes an [Event] and returns [Effects].
-// A driver starts a call, and polls it and performs its requests until it is done. Times are offsets on
-// any monotonic clock. No result depends on the order of a map, so the corpus in testdata also specifies a port.
-// An Outbox is not safe for concurrent use.
-//
-// An event only records facts in the writes of a key. settleQueue then derives their versions and states.
 package outbox
 
 import (

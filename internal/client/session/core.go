@@ -1,10 +1,3 @@
-// Package session is the pure core of a client: its views, the verification of responses,
-// confirmation, the status of the log, the attestation schedule and the outbox of attestations.
-//
-// A driver passes events and the time to a [Core]. After each event it calls [Core.TakeEffects],
-// performs the requests, and passes on their results. Times are durations since any fixed origin, and never negative.
-// Signatures and proofs are checked by methods of [Call], [ConfirmationQuery], [ReportRequest] and
-// [Delivery], which do not access the Core and so need no lock.
 package session
 
 import (

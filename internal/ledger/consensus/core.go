@@ -1,10 +1,3 @@
-// Package consensus is one validator as a deterministic state machine: block
-// tree, fork choice, finality votes, mempool, synchronization and pruning. It
-// has no clock, disk, network or goroutine. docs/ledger.md states its rules.
-//
-// The caller invokes [Core.Tick], [Core.Receive] or [Core.Submit], then carries
-// out [Core.TakeEffects] before any other call. A Core is not safe for
-// concurrent use. Messages are immutable and may be shared between cores.
 package consensus
 
 import (

@@ -1,6 +1,3 @@
-// Package routing decides which nodes receive a request, and when. [Call] is the
-// only hedging and retry loop, [Balancer] selects among the replicas of a log, and
-// [Limiter] bounds the calls of a process under overload. docs/protocol.md specifies the rules.
 package routing
 
 import (

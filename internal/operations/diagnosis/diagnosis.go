@@ -25,7 +25,7 @@ type Kind struct {
 	Code     string   `json:"code"`
 	Severity Severity `json:"severity"`
 	Title    string   `json:"title"`
-	// Runbook is a section of docs/monitoring.md.
+	// Runbook is a section of docs/runbook.md.
 	Runbook string `json:"runbook"`
 }
 

@@ -107,11 +107,11 @@ func TestRestartIsSafeOnlyWithASpareVoter(t *testing.T) {
 }
 
 func TestEveryKindHasARunbookSection(t *testing.T) {
-	content, err := os.ReadFile("../../../docs/monitoring.md")
+	content, err := os.ReadFile("../../../docs/runbook.md")
 	testutil.RequireNoError(t, err)
 	for _, kind := range Kinds {
 		if !slices.Contains(strings.Split(string(content), "\n"), "### "+kind.Runbook) {
-			t.Errorf("docs/monitoring.md lacks section %q for %s", kind.Runbook, kind.Code)
+			t.Errorf("docs/runbook.md lacks section %q for %s", kind.Runbook, kind.Code)
 		}
 	}
 }

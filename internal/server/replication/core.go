@@ -1,8 +1,3 @@
-// Package replication is the deterministic core that orders proposals with Raft: elections,
-// recovery after every start, snapshots, membership changes and the choice of the leader.
-//
-// It has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
-// monotonic scale, then [Core.TakeEffects]. Messages may be lost, repeated, delayed or reordered.
 package replication
 
 import (

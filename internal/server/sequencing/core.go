@@ -1,11 +1,3 @@
-// Package sequencing is the deterministic core between a replica's requests and their agreed head: rounds,
-// admission, the agreement on roots and the decision to propose.
-//
-// A replica groups its requests into a submission. The leader orders the submissions of a round in a batch, which
-// Raft commits. Each replica applies the batch, and passes the resulting head to package cosigning once most voters report the same.
-//
-// The core has no clock, disk, network or goroutine. Its owner calls event methods with the time on any
-// monotonic scale, then [Core.TakeEffects]. Messages may be lost, repeated, delayed or reordered.
 package sequencing
 
 import (

@@ -1,6 +1,3 @@
-// Package check decides whether a history keeps the guarantees G1 to G9. It
-// uses only what clients recorded, what validators reported, and the list of
-// injected faults and cheats. docs/scenarios.md states each check.
 package check
 
 import (

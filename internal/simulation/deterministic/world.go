@@ -1,7 +1,3 @@
-// Package deterministic runs the production cores of the ledger, the contract, the aggregator, the server and the
-// client on a virtual clock, network and disk, against a cheating provider and an adversary that adapts. One seed
-// determines the deployment, the faults and every interleaving. A run checks safety after each step, then ends all
-// faults and requires progress.
 package deterministic
 
 import (

@@ -1,9 +1,8 @@
-# Bounded collections
+# An inventory of bounded collections
 
-Every collection, quota, budget and deferral is bounded. A full one may cost time, but never convicts an honest provider or makes a cheated epoch `consistent`.
-For an aggregator's entries, values, overflowed views and stored receipts, the bound is its [disk reserve](nodes.md#aggregator-recovery). An honest server refuses puts before that. That a dishonest one can reach it is a [known issue](known-issues.md).
-The provider can also act as any number of anonymous clients. [Limits](limits.md) has the sizes of requests and the bounds of every public port.
-[G2](guarantees.md#g2-a-cheat-is-detected) and [Capacity](guarantees.md#capacity) say when a cheat can end `unverified` instead of `convicted`.
+The first release let a provider turn a cheat into `consistent` by filling tables and quotas ([aggregator bounds](aggregator-bounds.md), [the adaptive adversary](adaptive-adversary.md)). The review that followed asks two questions of every collection, quota, budget and deferral: who can fill it, and what happens then? A full one may cost time, but must never convict an honest provider or make a cheated epoch `consistent`. Assume that the provider can act as any number of anonymous clients.
+
+The answers were first a page of the manual. It grew to 5,600 words that no user needed, and its numbers drifted from the code and from other pages. The constants are now the only source of the numbers. These tables keep the reasoning, as of version 0.4.0.
 
 ## Contract
 
@@ -56,7 +55,7 @@ The provider can also act as any number of anonymous clients. [Limits](limits.md
 | Views beyond the log, in memory | 16,384 | The provider | Further views are synced to disk and prevent `ok` until compared, 256 per epoch in each step (at least 50 steps/s). Cosigning stops 2 s later, until they are drained |
 | Views within the log (conflicting, or below its hashes), in memory | 16,384 | The provider; anyone, while hashes are backfilled | The same. A conflicting view convicts at once. After a conviction, further views are dropped |
 | Epochs with overflowed views | 16 | The provider | A view joins an earlier epoch, which only prevents `ok` sooner |
-| Overflowed views and stored receipts | The disk | The provider, as with log entries | The node [pauses at its disk reserve](nodes.md#aggregator-recovery) |
+| Overflowed views and stored receipts | The disk | The provider, as with log entries | The node pauses at its disk reserve |
 | Receipts in memory | 16,384 | The provider; anyone during replay lag | The oldest move to disk (not synced), where 1,280 a second are compared again |
 | Concurrent uploads | 512 for each of 2 routes | Anyone | 429 |
 | Attested views remembered for uploads | 4,096 attestations | Anyone | One cheat may get a second conviction |
@@ -100,7 +99,7 @@ The provider can also act as any number of anonymous clients. [Limits](limits.md
 | Aggregator's waiting page requests | 12,288 per route | Anyone | 429; peers use the servers |
 | Replaced values | none for unsaved entries; saved ones `entry_retention`, and 2 epochs if they are large or the disk is low | Publishers, the provider | The servers refuse puts, and later the aggregator pauses at its disk reserve; delete keys, add space or migrate |
 | Missing values that await repair | One item per large value; about 16,384 after a listing | The disk, a listing | The scan pauses |
-| Entries whose records are deferred, on servers too | One [rotation](storage.md#layout), at most 4 GiB; more only while writes outrun the thread that stores records | Publishers | The oldest partition is stored. A longer backlog slows only the next start |
+| Entries whose records are deferred, on servers too | One rotation, at most 4 GiB; more only while writes outrun the thread that stores records | Publishers | The oldest partition is stored. A longer backlog slows only the next start |
 | Commits in memory that await a sync | 64 MiB; a sync starts at 1 MiB | Publishers, on a slow disk | The next commit waits for the disk |
 | Open files of one commit log | 256 | Readers of old entries | One is closed, and reopened when it is needed |
 | Directory size | `_max_stored_bytes`; none by default | Publishers | An honest server refuses growth with 413 |
@@ -115,7 +114,7 @@ The provider can also act as any number of anonymous clients. [Limits](limits.md
 | --- | --- | --- | --- |
 | Keys of unanswered reads | 32,768, in equal parts beyond 4,096 per core; 1,024 or none on a leader that sheds load | Many connections; one holds at most half of what the others leave | 429, or 503 with 5 spare peers |
 | Unanswered writes | 64 MiB of cost; an eighth while writes wait over 500 ms, in equal parts | Many connections, likewise | 429 |
-| Requests beyond a [share](limits.md#fair-shares) | 4 s for each connection or publisher, within the two rows above | That connection or publisher | 429 for it alone |
+| Requests beyond a share | 4 s for each connection or publisher, within the two rows above | That connection or publisher | 429 for it alone |
 | Responses beyond a share | 4 s for each power of two of their size | Readers of values of that size | 429 for that size |
 | Large values in transfer to the voters and aggregators | 16 MiB per replica | Publishers | The write waits |
 | Staged values of unapplied writes, also on an aggregator | 2 GiB; for one publisher, a quarter of what the others leave | Publishers | 503 |
@@ -173,7 +172,7 @@ The provider can also act as any number of anonymous clients. [Limits](limits.md
 | Confirmed or attested views that no response has linked | 64 | Concurrent calls | The smallest is dropped |
 | Keys whose latest version is remembered | 65,536 | The application | The half that was seen longest ago is forgotten. Only a confirmation then excludes their rollback |
 | Reports in flight | One attempt with 256 receipts, or 64 after a failure; a late request lasts 10 s | The provider | Further views wait for the attempt, and linked ones share a report |
-| Repeats of a report | Until it is [delivered](confirmation.md#reports), 2 to 4 s apart after the first rounds | The network; anyone who saturates the aggregators | Reads under `require` pause |
+| Repeats of a report | Until it is delivered, 2 to 4 s apart after the first rounds | The network; anyone who saturates the aggregators | Reads under `require` pause |
 | Shared view answers and verified confirmations per process | The checkpoints of 1.5 s | The provider | They expire; an answer other than `matched` is never shared, and a failed query is not kept |
 | Reuse of the log's status | 1/8 epoch per session, 2 blocks per process | A relay, by up to 4 s | An unconfirmed result rests on a status at most that old |
 | Wait for the relay | 1 s and 3 round trips, at most 2 s; for an attestation at most half of the caller's deadline | The provider | The client asks the aggregators |

@@ -1,0 +1,51 @@
+// Package routing decides which nodes receive a request, and when. [Call] is the
+// only hedging and retry loop, [Balancer] selects among the replicas of a log, and
+// [Limiter] bounds the calls of a process under overload.
+//
+// # Rules
+//
+//   - Round trip R, variation V: Smoothed as in RFC 6298, over reads of at most 14 KiB, from the request's first byte to the response. The
+//     first sample S gives R = S and V = S/4. A sample is at most 2 s. R is 600 ms until measured, and is stored between sessions. Writes
+//     have their own estimate, plus 1 s per 4 MB.
+//   - Hedge delay: R + 4V, with 4V limited to between 200 ms and 1 s. One more R while nothing is sent yet, and the hold time of a long
+//     poll. At least R + 1 s with edges.
+//   - Late attempt: No byte has moved for the hedge delay plus 4 µs for each byte so far, counted up to 4 MiB; or the transfer averages
+//     under 16 KiB/s. A node that answered another call in the last 200 ms gets 1.5 s. A call of /v1/attest is late after at most a third
+//     of its timeout of 5 s.
+//   - Hedging: A late or failed attempt is replaced at once by one to the next node. None is canceled before the call ends. A process
+//     hedges at most 256 reads and writes at a time.
+//   - Dial budget: A client has one unanswered dial to a further replica at a time, for reads and writes. The next may start 1.5 s later,
+//     doubling up to 4 s while they stay silent, and 4 s later with edges. A dial is refunded at once if the TCP connection fails, or by
+//     any status but 429 and 503. Connected replicas, and calls to aggregators and validators, cost nothing.
+//   - Slow replica: For 30 s after a late answer or a retry time, a call whose attempt still runs dials another replica only after 3 s.
+//   - Order of nodes: Rendezvous hashing of each URL with a seed that the client stores. A client stays with the replica that answered it
+//     last, and leaves one whose response failed verification. A node that is silent or answers 5xx comes last, and is probed every 500 ms.
+//   - Refusal: a status below 500 other than 429: That node is not asked again in this call, and the next one is. The call fails with the
+//     most frequent status once too few nodes remain, or 2 s after more than half have refused and all were tried.
+//   - 429 with a retry time: The node is alive. It is asked again after that time, counted up to 2 s, plus up to half. For 4 s a read or
+//     write goes only to connected replicas.
+//   - Concurrency: Each 429 lowers the client's limit of concurrent reads, or of writes, by one, down to 1. A refused call keeps its slot,
+//     so new calls wait for its retry time. A success raises the limit by one, or by 1/8 above 16. A retry time fails the reads that have
+//     waited for a slot for 2 s. Once retry times under 5 s apart span 2 s, a client with up to 64 unanswered reads fails new ones at once
+//     during each.
+//   - 429 without one, as from a proxy: One other node is tried at once. The call then pauses for as long as it has been overloaded,
+//     between 25 ms and 1 s ±50%, and stays with those two nodes for 1 s.
+//   - 5xx, or no connection: That node is retried after a quarter of the call's age, within the same bounds.
+//   - Silent servers: After 1.5 s of failover without a response byte, the Go SDK closes its idle connections to them and sends a request
+//     of up to 14 KiB to each once more, within the dial budget.
+//   - Timeout: 10 s, plus 4 µs per value byte for a write. New bytes beyond the first 14 KiB restart it, as long as the call's transfers
+//     together average 16 KiB/s. Of the response to a write, only 512 KiB count, and 10 KiB more per key for a read without values. A
+//     caller's own deadline is never extended.
+//
+// # Edges
+//
+//   - Order of nodes: The client's two preferred healthy edges, by the rendezvous hash that also orders the servers; then the servers.
+//   - Stored: The digest and those two edges, so a returning session opens one connection to the provider. A first session starts at a
+//     server.
+//   - Asking for the list: In the background on the open connection: in a first session, in one that its second edge answers and in one of
+//     16 others, after 5 s without a store, then every minute, and every 5 s while a server answers in place of an edge.
+//   - Hedging: After a round trip and 1 s, since the edge fails over between servers itself. An error fails over at once, within the dial
+//     budget.
+//   - Fallback: A client that only a server has answered tries its edges again after 30 s.
+//   - Opting out: A client with an endpoint_overrides entry for any server ignores edges.
+package routing
