@@ -19,8 +19,9 @@
 //     unconditional one is also sent behind a running request, with a second signature that names the previous write as its predecessor.
 //     That applies only if the client's earlier writes hold every version above its known one, so at most one signature of a write applies.
 //     Until a confirmed log shows another holder of one of those versions, the write counts as sent. Rule 6 ignores its refusal.
-//     No chain starts behind a write whose call has ended. A key has up to 256 writes of up to 32 KiB in flight. The Go SDK puts them in
-//     up to 6 requests, which calls with the same confirmation policy share; the TypeScript SDK sends up to 64 requests. Any other call
+//     No chain starts behind a write whose call has ended, or that has another known version.
+//     A key has up to 256 writes of up to 32 KiB in flight. Each SDK puts them in
+//     up to 6 requests, which calls with the same confirmation policy share. Any other call
 //     waits unsigned while an earlier call of its key waits, and then first sends the pending writes of that key. Each call has its own
 //     timeout and confirmation policy, but one without require ends the confirmation retries of earlier ones.
 //  4. Storage. A write is stored before it is sent or reported, and so are the end of its queued state and its failure. A new write that
