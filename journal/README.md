@@ -65,6 +65,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [No replica served while the leader heard no root report](bug-leader-without-root-reports.md)
 - Bug: [Two of five voters could sign a root and stop the other three](bug-minority-outvotes-root.md)
 - Bug: [One message from a peer could end a server](bug-peer-messages-end-a-server.md)
+- Bug: [Restored voters repeated a Raft term](bug-restored-voters-repeat-a-term.md)
 - Bug: [A server kept running after a failed write of its Raft log](bug-raft-log-error-does-not-stop-server.md)
 - Bug: [A read replica that had applied uncommitted entries recovered for ever](bug-read-replica-applies-uncommitted-entries.md)
 - Bug: [A read replica signed a root that only one voter of three had computed](bug-read-replica-counts-its-root.md)

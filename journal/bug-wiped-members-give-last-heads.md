@@ -10,6 +10,22 @@ Members 0, 1 and 2 confirm a write. Members 1 and 2 lose their disks and replay 
 | The answer also lists the peers' heads that the log lacks | A faulty peer could invent one that no node can serve |
 | Only a member that started with an empty disk must catch up, and it stores that (chosen) | An ordinary restart costs nothing. With too few answers `migrate` stops before the retirement, and `--without-aggregators` is the owner's choice |
 
-A member cannot tell an old copy of its disk from a restart, so over f of those on a side branch remain a known issue.
-
 The first version deleted that mark once the member had caught up. A simulator seed then restarted a member that had synced nothing else, so it looked new and blocked a migration. The mark now stays, as false.
+
+## Old copies of a disk
+
+A member cannot tell an old copy from a restart, so the same loss remained with two restored disks.
+
+| Option | Assessment |
+| --- | --- |
+| A member that lacks a peer's head refuses | After a split, every restarted member lacks one. A migration would stop although all four answer |
+| It answers, and signs that its head is uncertain (chosen) | `migrate` counts at most f uncertain heads, which the quorum tolerates anyway. With more it needs every member, and keeps both branches as possibly confirmed |
+
+A head is uncertain while the log has lacked a peer's head since the start, and the member has not caught up by the rule for an empty disk. A restart after a conviction without a split stays certain, also with one member down.
+
+The cost: if over f members restart after a conviction for a split, a key with writes on both branches needs `--delete-conflicting-keys`, and a silent member `--without-aggregators`. To the owner, that case and the loss look alike.
+
+**What no rule can fix.** Over f members lose a write at once, and catch up from each other before any of them sees a checkpoint that has it. They see what three restarted members see beside one that is down or invents a head, and those must go on.
+So the guarantees assume that at most f members are faulty or have lost a confirmed write at one time.
+
+The simulator's schedule "old disks on a side branch before a retirement" catches the mutant `restored_member_is_certain`.

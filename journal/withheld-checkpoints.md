@@ -36,7 +36,11 @@ Withholding `ok` only delays a verdict. `overdue` needs more, or two fast member
 Otherwise the peers fetch the entries and cosign them, and the head becomes due as a confirmed one.
 
 An independent, model-run test showed that this guard stops only a member that merely reports `overdue`: a faulty one can cosign an invented head itself, and with one slow member an honest provider is `unverified`.
-To the two fast members, that looks like an honest member on another branch and a faulty one that pretends to be slow. Requiring f+1 such cosignatures would leave that cheat without a verdict, and a signed proposal proves nothing, since an honest provider may abandon it. It stays a known issue.
+To the two fast members, that looks like an honest member on another branch and a faulty one that pretends to be slow. Requiring f+1 such cosignatures would leave that cheat without a verdict.
+
+The first conclusion was that a signed proposal proves nothing either, since an honest provider may abandon it. That overlooked that only a restore abandons one, and that the cheat needs one to put an honest member on another branch.
+So summaries now carry the sender's proposal, and `overdue` also needs a valid one that the log lacks and that is larger than the latest commitment. Without the size rule, a faulty member could reuse one abandoned proposal for ever.
+The mutant `invented_head_is_another_branch` removes the signature check. A restore, a faulty member with the abandoned proposal and a third that is slow until the deadline still give `unverified`: that is message for message the cheat.
 
 Two further limits are inherent, because a faulty member can imitate an honest one that never cosigned the head:
 

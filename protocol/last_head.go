@@ -15,32 +15,34 @@ func (h *LastHead) Code(c *wire.Codec) { (*Cosignature)(h).Code(c) }
 // maxRetiredDeletions exceeds what a member holds from its clients and from all peers.
 const maxRetiredDeletions = 1 << 14
 
-// RetireResponse has the forced deletions that no confirmed head has applied. The signature of LastHead covers them.
+// RetireResponse has the forced deletions that no confirmed head has applied. The signature of LastHead covers every field.
 type RetireResponse struct {
 	LastHead
 	Deletions []Write
+	// IsUncertain says that the signer has not caught up with its peers since its start, so that an old disk may have cost it a confirmed write.
+	IsUncertain bool
 }
 
 // Code implements wire.Message.
 func (r *RetireResponse) Code(c *wire.Codec) {
 	r.LastHead.Code(c)
-	layOutDeletions(&r.Deletions)(c)
+	r.codeTrailer(c)
 }
 
-// layOutDeletions codes no byte for an empty list.
-func layOutDeletions(deletions *[]Write) Layout {
-	return func(c *wire.Codec) {
-		if len(*deletions) > 0 || c.HasInput() {
-			if wire.List(c, deletions, maxRetiredDeletions); len(*deletions) == 0 {
-				c.Failf("list of deletions is present but empty")
-			}
+// codeTrailer codes no byte if both fields are zero.
+func (r *RetireResponse) codeTrailer(c *wire.Codec) {
+	if len(r.Deletions) > 0 || r.IsUncertain || c.HasInput() {
+		wire.List(c, &r.Deletions, maxRetiredDeletions)
+		if c.Bool(&r.IsUncertain); len(r.Deletions) == 0 && !r.IsUncertain {
+			c.Failf("trailer of a last head is present but empty")
 		}
 	}
 }
 
-// SignLastHead signs head and the deletions of a RetireResponse with the key of member.
-func (g *Cosigners) SignLastHead(head TreeHead, member int, key *PrivateKey, deletions ...Write) LastHead {
-	return LastHead{g.ConfigurationSequence, uint64(member), head, key.Sign(g.getStatement("last-head", &head, layOutDeletions(&deletions)))}
+// SignRetireResponse sets the configuration, member and signature of response. key is that of member.
+func (g *Cosigners) SignRetireResponse(response *RetireResponse, member int, key *PrivateKey) {
+	response.ConfigurationSequence, response.Member = g.ConfigurationSequence, uint64(member)
+	response.Signature = key.Sign(g.getStatement("last-head", &response.Head, Layout(response.codeTrailer)))
 }
 
 // VerifyLastHead checks that last is of this configuration and signed by the member that it names.
@@ -51,5 +53,5 @@ func (g *Cosigners) VerifyLastHead(last *LastHead) error {
 // VerifySigner checks that key signed r, under any configuration of log. It ignores Member.
 func (r *RetireResponse) VerifySigner(ledger Hash, log *Log, key PublicKey) error {
 	signer := Cosigners{Ledger: ledger, Log: log, ConfigurationSequence: r.ConfigurationSequence, Group: AggregatorGroup{{PublicKey: key}}}
-	return signer.verifyStatement(r.ConfigurationSequence, 0, r.Signature, "last-head", &r.Head, layOutDeletions(&r.Deletions))
+	return signer.verifyStatement(r.ConfigurationSequence, 0, r.Signature, "last-head", &r.Head, Layout(r.codeTrailer))
 }

@@ -148,12 +148,11 @@ func (a *aggregator) handleRetire(_ context.Context, retirement *protocol.Transa
 	if _, err := protocol.OpenTransaction(sealed, a.ledgerID, a.identity.Cache); err != nil { // This keeps the signature check out of the core.
 		return nil, protocol.Errorf(protocol.CodeInvalid, "%v", err)
 	}
-	var last *protocol.LastHead
-	var deletions []protocol.Write
-	if !a.step(func(core *audit.Core) { last, err = core.Retire(sealed); deletions = core.ListUnconfirmedDeletions() }) {
+	var response *protocol.RetireResponse
+	if !a.step(func(core *audit.Core) { response, err = core.Retire(sealed) }) {
 		return nil, errStopped
 	} else if err != nil {
 		return nil, err
 	}
-	return &protocol.RetireResponse{LastHead: *last, Deletions: deletions}, nil
+	return response, nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
@@ -31,17 +32,25 @@ const (
 // ErrNoQuorum means that too few aggregators told which writes they may have confirmed, or which values they have.
 var ErrNoQuorum = errors.New("fewer than 2f+1 aggregators of group 0 answered")
 
-// hasQuorum reports whether heads are from 2f+1 members of every configuration of log. New members know nothing of
+// memberHead is a last head under one configuration that has its signer in group 0.
+type memberHead struct {
+	protocol.LastHead
+	isUncertain bool
+}
+
+// hasQuorum reports whether heads, which have no member twice, suffice for each of configurations. New members know nothing of
 // the writes that their predecessors confirmed until the handover is complete, and old members nothing of the later ones.
-func hasQuorum(log *contract.LogState, heads []protocol.LastHead) bool {
-	return !slices.ContainsFunc(log.Configurations, func(configuration protocol.LogConfiguration) bool {
-		members := map[uint64]bool{}
+func hasQuorum(configurations []protocol.LogConfiguration, heads []memberHead) bool {
+	return !slices.ContainsFunc(configurations, func(configuration protocol.LogConfiguration) bool {
+		var headCount, uncertainCount int
 		for _, last := range heads {
 			if last.ConfigurationSequence == configuration.Sequence {
-				members[last.Member] = true
+				if headCount++; last.isUncertain {
+					uncertainCount++
+				}
 			}
 		}
-		return len(members) < configuration.AggregatorGroups[0].Quorum()
+		return !audit.HasLastHeadQuorum(configuration.AggregatorGroups[0], headCount, uncertainCount)
 	})
 }
 
@@ -52,34 +61,45 @@ func includesQuorums(configurations []protocol.LogConfiguration, nodes []protoco
 	})
 }
 
-// checkAggregators requires 2f+1 aggregators of each configuration that could sign a last head, without which a retirement could not be completed.
+// errUncertain explains why an answer may not count.
+var errUncertain = errors.New("it has lacked a peer's entries since its start, and may have an old disk; with over f such members, every member must answer")
+
+// checkAggregators requires a quorum of each configuration that could sign a last head, without which a retirement could not be completed.
 func (m *migration) checkAggregators(ctx context.Context, logID protocol.Hash) error {
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
 	defer cancel()
 	members := mirror.ListAggregators(m.configurations)
 	problems := make([]error, len(members))
-	var ready wait.Value[[]protocol.Endpoint]
+	var heads wait.Value[[]memberHead]
 	var calls sync.WaitGroup
 	for index, member := range members {
 		calls.Go(func() {
-			if err := m.waitForRecovery(ctx, member, logID); err != nil {
-				problems[index] = fmt.Errorf("%s: %w", member.URL, err)
-			} else if ready.Update(func(all *[]protocol.Endpoint) { *all = append(slices.Clip(*all), member) }); includesQuorums(m.configurations, ready.Load()) {
-				cancel()
+			var status aggregator.Status
+			problems[index] = wait.Until(ctx, retryInterval, func() (_ bool, err error) {
+				if status, err = m.waitForRecovery(ctx, member, logID); err == nil && hasQuorum(m.configurations, setMemberHead(&heads, m.configurations, member, memberHead{isUncertain: status.IsUncertain})) {
+					cancel()
+				}
+				return !status.IsUncertain, err
+			})
+			if status.IsUncertain {
+				problems[index] = errUncertain
+			}
+			if problems[index] != nil {
+				problems[index] = fmt.Errorf("%s: %w", member.URL, problems[index])
 			}
 		})
 	}
-	if calls.Wait(); !includesQuorums(m.configurations, ready.Load()) {
+	if calls.Wait(); !hasQuorum(m.configurations, heads.Load()) {
 		return fmt.Errorf("%w:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
 	return nil
 }
 
-func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) error {
-	var status aggregator.Status
-	err := wait.Until(ctx, retryInterval, func() (bool, error) {
+func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) (status aggregator.Status, err error) {
+	err = wait.Until(ctx, retryInterval, func() (bool, error) {
 		content, err := m.remote.FetchPath(ctx, member, aggregator.StatusPath)
 		if err == nil {
+			status = aggregator.Status{}
 			err = json.Unmarshal(content, &status)
 		}
 		if err == nil && status.Log != logID {
@@ -88,19 +108,19 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 		return status.IsRecovered && !status.IsCatchingUp, err
 	})
 	if err != nil && status.Log == logID {
-		return fmt.Errorf("it has not recovered its views and its log from its peers: %w", err)
+		return status, fmt.Errorf("it has not recovered its views and its log from its peers: %w", err)
 	}
-	return err
+	return status, err
 }
 
 // stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified
 // answers, each once for every configuration that has its signer in group 0, their pending deletions, and the failures of the other members.
-func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]protocol.LastHead, []protocol.Write, []error) {
+func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]memberHead, []protocol.Write, []error) {
 	sealed := m.retirement.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
 	request, identity := protocol.Layout(func(c *wire.Codec) { c.Fixed(sealed) }), protocol.NewLog(log.Descriptor(), nil)
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
 	defer cancel()
-	var heads wait.Value[[]protocol.LastHead]
+	var heads wait.Value[[]memberHead]
 	var calls sync.WaitGroup
 	if m.WithoutAggregators {
 		time.AfterFunc(tieBreakTimeout, cancel)
@@ -109,46 +129,53 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 	problems, deletions := make([]error, len(members)), make([][]protocol.Write, len(members))
 	for index, member := range members {
 		calls.Go(func() {
-			var last protocol.RetireResponse
-			if wait.Until(ctx, retryInterval, func() (bool, error) {
-				last = protocol.RetireResponse{}
+			_ = wait.Until(ctx, retryInterval, func() (bool, error) { // problems has the cause of a timeout.
+				var last protocol.RetireResponse
 				err := m.remote.NewSource(ctx, member)(protocol.RouteRetire, request, &last)
 				if err == nil {
 					err = last.VerifySigner(m.remote.Genesis.ID(), identity, member.PublicKey)
 				}
-				if err != nil && (ctx.Err() == nil || problems[index] == nil) {
-					problems[index] = fmt.Errorf("%s: %w", member.URL, err)
+				if err != nil {
+					if ctx.Err() == nil || problems[index] == nil {
+						problems[index] = fmt.Errorf("%s: %w", member.URL, err)
+					}
+					return false, nil
 				}
-				return err == nil, nil
-			}) != nil {
-				return
-			}
-			problems[index], deletions[index] = nil, last.Deletions
-			heads.Update(func(all *[]protocol.LastHead) { *all = slices.Concat(*all, listMemberHeads(log, member, last.Head)) })
-			if all := heads.Load(); hasQuorum(log, all) && slices.ContainsFunc(all, func(other protocol.LastHead) bool { return other.Head != last.Head }) {
-				time.AfterFunc(tieBreakTimeout, cancel)
-			} else if hasQuorum(log, all) {
-				time.AfterFunc(stragglerTimeout, cancel)
-			}
+				if problems[index], deletions[index] = nil, last.Deletions; last.IsUncertain {
+					problems[index] = fmt.Errorf("%s: %w", member.URL, errUncertain)
+				}
+				all := setMemberHead(&heads, log.Configurations, member, memberHead{protocol.LastHead{Head: last.Head}, last.IsUncertain})
+				if hasQuorum(log.Configurations, all) && slices.ContainsFunc(all, func(other memberHead) bool { return other.Head != last.Head }) {
+					time.AfterFunc(tieBreakTimeout, cancel)
+				} else if hasQuorum(log.Configurations, all) {
+					time.AfterFunc(stragglerTimeout, cancel)
+				}
+				return !last.IsUncertain, nil
+			})
 		})
 	}
 	calls.Wait()
 	return heads.Load(), slices.Concat(deletions...), problems
 }
 
-// listMemberHeads returns head, without a signature, for each configuration of log that has member in group 0.
-func listMemberHeads(log *contract.LogState, member protocol.Endpoint, head protocol.TreeHead) (heads []protocol.LastHead) {
-	for _, configuration := range log.Configurations {
+// setMemberHead replaces the head of member under each of configurations that has it in group 0, and returns all heads.
+func setMemberHead(heads *wait.Value[[]memberHead], configurations []protocol.LogConfiguration, member protocol.Endpoint, head memberHead) []memberHead {
+	for _, configuration := range configurations {
 		if group, index, found := configuration.FindAggregator(member.PublicKey); found && group == 0 {
-			heads = append(heads, protocol.LastHead{ConfigurationSequence: configuration.Sequence, Member: uint64(index), Head: head})
+			head.ConfigurationSequence, head.Member = configuration.Sequence, uint64(index)
+			heads.Update(func(all *[]memberHead) {
+				*all = append(slices.DeleteFunc(slices.Clone(*all), func(other memberHead) bool {
+					return other.ConfigurationSequence == head.ConfigurationSequence && other.Member == head.Member
+				}), head)
+			})
 		}
 	}
-	return heads
+	return heads.Load()
 }
 
 // fetchConfirmed returns the branches beyond the saved head of log that hold every write that may have been confirmed, and those of storedHeads.
 // With ErrNoQuorum, it returns the branches that it has.
-func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []protocol.LastHead, storedHeads ...protocol.TreeHead) ([]rankedBranch, error) {
+func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []memberHead, storedHeads ...protocol.TreeHead) ([]rankedBranch, error) {
 	branches, problems := fetchBranches(ctx, network, log.Progress.Saved, slices.Concat(storedHeads, listTreeHeads(lastHeads)))
 	ranked := rankBranches(branches, problems, log.Configurations, lastHeads)
 	for _, stored := range storedHeads {
@@ -161,7 +188,7 @@ func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network,
 	return ranked, cmp.Or(ctx.Err(), checkUsableHeads(log, lastHeads, problems))
 }
 
-func listTreeHeads(lastHeads []protocol.LastHead) (heads []protocol.TreeHead) {
+func listTreeHeads(lastHeads []memberHead) (heads []protocol.TreeHead) {
 	for _, last := range lastHeads {
 		heads = append(heads, last.Head)
 	}
@@ -169,9 +196,9 @@ func listTreeHeads(lastHeads []protocol.LastHead) (heads []protocol.TreeHead) {
 }
 
 // checkUsableHeads returns ErrNoQuorum if some of lastHeads are in problems and the others are no quorum.
-func checkUsableHeads(log *contract.LogState, lastHeads []protocol.LastHead, problems map[protocol.TreeHead]error) error {
-	usable := slices.DeleteFunc(slices.Clone(lastHeads), func(last protocol.LastHead) bool { return problems[last.Head] != nil })
-	if len(usable) == len(lastHeads) || hasQuorum(log, usable) {
+func checkUsableHeads(log *contract.LogState, lastHeads []memberHead, problems map[protocol.TreeHead]error) error {
+	usable := slices.DeleteFunc(slices.Clone(lastHeads), func(last memberHead) bool { return problems[last.Head] != nil })
+	if len(usable) == len(lastHeads) || hasQuorum(log.Configurations, usable) {
 		return nil
 	}
 	return errors.Join(slices.AppendSeq([]error{fmt.Errorf("%w with their last head and its entries", ErrNoQuorum)}, maps.Values(problems))...)

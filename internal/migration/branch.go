@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
@@ -124,7 +125,9 @@ func fetchBranches(ctx context.Context, network *follow.Network, saved protocol.
 
 // findConfirmableSize returns the size of the longest prefix of b that group may have confirmed. Of its 2f+1 cosigners, f+1 are
 // honest and have it under their last head. So a prefix was not confirmed if the last heads of 2f+1 members lack it.
-func findConfirmableSize(b branch, group protocol.AggregatorGroup, commonSizes []uint64) uint64 {
+func findConfirmableSize(b branch, group protocol.AggregatorGroup, commonSizes, uncertainSizes []uint64) uint64 {
+	slices.Sort(uncertainSizes)
+	commonSizes = slices.Concat(commonSizes, uncertainSizes[:audit.CountLastHeads(group, len(uncertainSizes), len(uncertainSizes))])
 	if len(commonSizes) < group.Quorum() {
 		return b.getSize()
 	}
@@ -133,9 +136,9 @@ func findConfirmableSize(b branch, group protocol.AggregatorGroup, commonSizes [
 }
 
 // rankBranches finds the entries of the result of fetchBranches that one of configurations may have confirmed.
-func rankBranches(branches []branch, problems map[protocol.TreeHead]error, configurations []protocol.LogConfiguration, lastHeads []protocol.LastHead) (ranked []rankedBranch) {
+func rankBranches(branches []branch, problems map[protocol.TreeHead]error, configurations []protocol.LogConfiguration, lastHeads []memberHead) (ranked []rankedBranch) {
 	for _, b := range branches {
-		commonSizes := map[uint64][]uint64{} // by configuration sequence
+		commonSizes, uncertainSizes := map[uint64][]uint64{}, map[uint64][]uint64{} // by configuration sequence
 		for _, last := range lastHeads {
 			var size uint64
 			if index := slices.IndexFunc(branches, func(other branch) bool { return other.contains(last.Head) }); index >= 0 {
@@ -143,11 +146,15 @@ func rankBranches(branches []branch, problems map[protocol.TreeHead]error, confi
 			} else if problems[last.Head] != nil {
 				size = last.Head.Size - 1 // It may differ from b in its last entry alone.
 			}
-			commonSizes[last.ConfigurationSequence] = append(commonSizes[last.ConfigurationSequence], size)
+			sizes := commonSizes
+			if last.isUncertain {
+				sizes = uncertainSizes
+			}
+			sizes[last.ConfigurationSequence] = append(sizes[last.ConfigurationSequence], size)
 		}
 		var preferredSize uint64
 		for _, configuration := range configurations {
-			preferredSize = max(preferredSize, findConfirmableSize(b, configuration.AggregatorGroups[0], commonSizes[configuration.Sequence]))
+			preferredSize = max(preferredSize, findConfirmableSize(b, configuration.AggregatorGroups[0], commonSizes[configuration.Sequence], uncertainSizes[configuration.Sequence]))
 		}
 		ranked = append(ranked, rankedBranch{b, preferredSize})
 	}

@@ -12,11 +12,17 @@ import (
 
 // replayLastHeads replays one last head for each of logs, each with a tick of its own, onto a mirror whose store has stored.
 func replayLastHeads(t *testing.T, saved, stored *protocoltest.Log, logs ...*protocoltest.Log) *replayedState {
-	var lastHeads []protocol.LastHead
+	return replayUncertainHeads(t, saved, stored, 0, logs...)
+}
+
+// replayUncertainHeads is replayLastHeads in which the first uncertainCount members have not caught up since their start.
+func replayUncertainHeads(t *testing.T, saved, stored *protocoltest.Log, uncertainCount int, logs ...*protocoltest.Log) *replayedState {
+	var lastHeads []memberHead
 	logs = slices.Clone(logs)
 	for member := range logs {
 		logs[member] = logs[member].Fork()
-		lastHeads = append(lastHeads, protocol.LastHead{Member: uint64(member), Head: logs[member].AppendTick(protocol.Hash{byte(member)}).TreeHead})
+		lastHeads = append(lastHeads, memberHead{LastHead: protocol.LastHead{Member: uint64(member), Head: logs[member].AppendTick(protocol.Hash{byte(member)}).TreeHead}})
+		lastHeads[member].isUncertain = member < uncertainCount
 	}
 	log := &contract.LogState{Configurations: []protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, Progress: protocol.Progress{Saved: saved.Checkpoint().TreeHead}}
 	branches, err := new(migration).fetchConfirmed(t.Context(), newNetwork(logs...), log, lastHeads, stored.Checkpoint().TreeHead)
@@ -42,7 +48,7 @@ func TestConfirmedWriteWinsAlthoughEveryLastHeadDiffers(t *testing.T) {
 	saved := newSavedLog()
 	confirmed, refused := forkWithWrite(saved, "alice", "alice/key", nil), forkWithWrite(saved, "alice", "alice/key", []byte("refused"))
 	refused.AppendTick(protocol.Hash{})
-	state := replayLastHeads(t, saved, saved, confirmed, confirmed, confirmed, refused)
+	state := replayUncertainHeads(t, saved, saved, 1, confirmed, confirmed, confirmed, refused) // One restart is a tolerated fault.
 	if record, err := state.ReadRecord("alice/key"); err != nil || !record.Tombstone || record.Version != 2 {
 		t.Errorf("the record is %+v, error %v; expected the confirmed deletion", record, err)
 	}
@@ -58,6 +64,7 @@ func TestUndecidableWritesStopTheMigration(t *testing.T) {
 	for name, state := range map[string]*replayedState{
 		"two against two":         replayLastHeads(t, saved, saved, deleted, deleted, replaced, replaced),
 		"one member is silent":    replayLastHeads(t, saved, saved, deleted, replaced, replaced),
+		"two restored members":    replayUncertainHeads(t, saved, saved, 2, replaced, replaced, replaced, deleted),
 		"revoked publisher":       replayLastHeads(t, saved, saved, replaced, replaced, revoked, revoked),
 		"revocation on both":      replayLastHeads(t, saved, saved, replacedAndRevoked, replacedAndRevoked, revoked, revoked),
 		"store of another branch": replayLastHeads(t, saved, replaced, deleted, deleted, deleted, replaced),

@@ -3,7 +3,7 @@
 // The owner first retires the log, on the ledger, which fixes its saved head, and then at the
 // aggregators, which stop cosigning. The later writes are then
 // replayed into the successor's initial state, before it is registered,
-// so no client can read the successor without them. docs/data.md has the procedure.
+// so no client can read the successor without them. docs/migration.md has the procedure.
 package migration
 
 import (
@@ -210,7 +210,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	signedSize = max(signedSize, log.Progress.Saved.Size)
 	lastHeads, deletions, problems := m.stopCosigning(ctx, &log)
-	if !hasQuorum(&log, lastHeads) && !m.WithoutAggregators {
+	if !hasQuorum(log.Configurations, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)

@@ -148,9 +148,9 @@ func TestEveryBranchThatMayBeConfirmedIsIncluded(t *testing.T) {
 	appendValue(other, "contended", "other")
 	appendValue(other, "other", "other")
 	appendValue(unserved, "unserved", "unserved")
-	var lastHeads []protocol.LastHead
+	var lastHeads []memberHead
 	for member, log := range []*protocoltest.Log{unserved, other, confirmed, confirmed} {
-		lastHeads = append(lastHeads, protocol.LastHead{Member: uint64(member), Head: log.Checkpoint().TreeHead})
+		lastHeads = append(lastHeads, memberHead{LastHead: protocol.LastHead{Member: uint64(member), Head: log.Checkpoint().TreeHead}})
 	}
 	m, network := new(migration), newNetwork(other, confirmed)
 	log := &contract.LogState{Configurations: []protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, Progress: protocol.Progress{Saved: saved}}

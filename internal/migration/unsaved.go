@@ -17,7 +17,7 @@ import (
 // fetchUnsaved returns a state with every saved write, and the branches with every further write that may have been confirmed.
 // An aggregator that has loaded a listing retains no earlier entry. If lastHeads need such entries, a listing replaces them.
 func (m *migration) fetchUnsaved(
-	ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState, lastHeads []protocol.LastHead, signedSize uint64,
+	ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState, lastHeads []memberHead, signedSize uint64,
 ) (*replayedState, []rankedBranch, error) {
 	state, err := m.replaySaved(ctx, network, base, log, signedSize)
 	if err != nil {
@@ -56,7 +56,7 @@ func (m *migration) fetchUnsaved(
 
 // fetchRetained is fetchConfirmed. If that fails, it omits the entries below stored. A last head then counts only if it is a
 // prefix or an extension of stored, so that the store and the returned branches have all its writes.
-func (m *migration) fetchRetained(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []protocol.LastHead, stored protocol.TreeHead) ([]rankedBranch, error) {
+func (m *migration) fetchRetained(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []memberHead, stored protocol.TreeHead) ([]rankedBranch, error) {
 	if ranked, err := m.fetchConfirmed(ctx, network, log, lastHeads, stored); err == nil || stored.Size <= log.Progress.Saved.Size {
 		return ranked, err
 	}

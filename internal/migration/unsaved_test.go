@@ -56,9 +56,9 @@ func TestLastHeadsWithoutEntriesMustAgreeWithStore(t *testing.T) {
 			}
 			return callUnpruned(ctx, endpoint, route, request, response)
 		}
-		var lastHeads []protocol.LastHead
+		var lastHeads []memberHead
 		for member, memberLog := range logs {
-			lastHeads = append(lastHeads, protocol.LastHead{Member: uint64(member), Head: memberLog.Checkpoint().TreeHead})
+			lastHeads = append(lastHeads, memberHead{LastHead: protocol.LastHead{Member: uint64(member), Head: memberLog.Checkpoint().TreeHead}})
 		}
 		return new(migration).fetchRetained(t.Context(), network, log, lastHeads, stored.Checkpoint().TreeHead)
 	}

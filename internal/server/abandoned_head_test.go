@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/simulation/netfault"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
@@ -73,32 +72,20 @@ func TestReplicaDoesNotSignAnAbandonedHeadAfterASnapshot(t *testing.T) {
 	}
 }
 
-// The voters load no entries, and elect their leader in the term of the abandoned ones.
+// The voters load no entries, so only their cold start keeps them from repeating the term of the abandoned ones.
 func TestReplicaReplacesItsStoreAfterARestoreWithoutALoad(t *testing.T) {
 	t.Parallel()
-	var c *testCluster
-	var isolated *testReplica
-	for attempt := 1; ; attempt++ { // A split vote gives one of the two elections another term.
-		c = startCluster(t, 3, 1)
-		voters, client := c.replicas[:3], &session{cluster: c}
-		isolated = c.replicas[3]
-		c.abandonHead(voters, isolated)
-		for version := range uint64(20) {
-			client.requireWrite(voters[0], c.makeOwnerWrite("key", version+1, []byte("value")))
-		}
-		if voters[0].running.cluster.GetStatus().Term == isolated.running.cluster.GetStatus().Term {
-			break
-		} else if attempt == 10 {
-			t.Fatalf("the restored voters repeated no term in %d attempts", attempt)
-		}
-		c.stop(c.replicas...)
+	c := startCluster(t, 3, 1)
+	voters, isolated, client := c.replicas[:3], c.replicas[3], &session{cluster: c}
+	c.abandonHead(voters, isolated)
+	for version := range uint64(20) {
+		client.requireWrite(voters[0], c.makeOwnerWrite("key", version+1, []byte("value")))
+	}
+	if term, abandonedTerm := voters[0].running.cluster.GetStatus().Term, isolated.running.cluster.GetStatus().Term; term <= abandonedTerm {
+		t.Errorf("the restored voters have term %d; expected more than the abandoned term %d", term, abandonedTerm)
 	}
 	c.setFaults(isolated, netfault.Faults{})
-	err := c.waitForExit(isolated)
-	if errors.Is(err, errStoreObsolete) {
-		err = nil
-	} else if !errors.Is(err, sequencing.ErrDiverged) {
+	if err := c.waitForExit(isolated); !errors.Is(err, errStoreObsolete) {
 		t.Fatalf("the replica exited with %v; expected %v", err, errStoreObsolete)
 	}
-	testutil.ExpectFailure(t, err)
 }

@@ -35,9 +35,6 @@ func (s *sequencer) startRecoveryEffects(effects *recovery.Effects) {
 	for _, query := range effects.Queries {
 		go s.queryAggregator(query)
 	}
-	if effects.MinimumTerm > 0 {
-		s.replica.cluster.RaiseTerm(effects.MinimumTerm)
-	}
 	if effects.Proposal != nil {
 		s.replica.cluster.Propose(effects.Proposal)
 	}

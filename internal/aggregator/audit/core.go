@@ -127,6 +127,8 @@ type Core struct {
 	tipHeight, finalHeight uint64
 
 	isRecovered bool
+	// hasCaughtUp says that the log has had what this node may have confirmed before its start.
+	hasCaughtUp bool
 	peerAnswers map[protocol.PublicKey]peerAnswer
 	// unwrittenViews holds, by size, the overflowed views that are still in effects.
 	unwrittenViews map[uint64]view
@@ -139,10 +141,11 @@ type Core struct {
 	confirmations                                 *confirmations
 	cosignedHeads                                 cosignedHeads
 	// peerHeads are from after this node's start.
-	peerHeads *peerHeads
-	relay     relay
-	deadline  deadline
-	absence   absence
+	peerHeads     *peerHeads
+	peerProposals peerProposals
+	relay         relay
+	deadline      deadline
+	absence       absence
 
 	// needsReconcile says that the missing transactions may have changed.
 	needsReconcile bool
@@ -158,7 +161,7 @@ func New(config Config, stored []effect.Write) (*Core, error) {
 		log: config.Log.GetStatus(), peerAnswers: map[protocol.PublicKey]peerAnswer{}, unwrittenViews: map[uint64]view{},
 		deadline: deadline{parameters: config.Genesis.Ledger, closeTimes: map[uint64]ledgerTime{}},
 	}
-	c.peerHeads = newPeerHeads(c.containsHead)
+	c.peerHeads, c.peerProposals = newPeerHeads(c.containsHead), peerProposals{}
 	c.confirmations = &confirmations{containsHead: c.containsHead, dueSizes: map[uint64]uint64{}}
 	c.cosignedHeads = cosignedHeads{0: c.getCosignableHead()} // The stored log may have been cosigned in any epoch.
 	c.reconciler = poster.NewReconciler(c.ledgerID, config.Identity.ID, config.Key)
@@ -184,7 +187,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.repeatCommitmentRequest()
 	c.updateConfirmations()
 	c.updateDeletions()
-	c.updateNewDisk()
+	c.updateCatchUp()
 	c.requestLastConfirmation()
 }
 
@@ -225,7 +228,9 @@ func isAbsent(err error) bool {
 type Status struct {
 	IsRecovered bool `json:"recovered"`
 	// IsCatchingUp says that the node started with an empty disk, and gives no last head yet.
-	IsCatchingUp        bool   `json:"catching_up,omitempty"`
+	IsCatchingUp bool `json:"catching_up,omitempty"`
+	// IsUncertain is that of the protocol.RetireResponse that the node would give.
+	IsUncertain         bool   `json:"last_head_uncertain,omitempty"`
 	AcknowledgmentEpoch uint64 `json:"acknowledgment_epoch"`
 	// OpenViewCount counts unknown and conflicting views in memory.
 	OpenViewCount int `json:"open_views"`
@@ -260,6 +265,7 @@ func (c *Core) GetStatus() Status {
 	}
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis
+	status.IsUncertain = c.isRecovered && c.isLastHeadUncertain()
 	status.HasPeerHeads = c.isRecovered && c.hasRecoveredHeads()
 	status.IsLogBehind = lacksView || c.confirmations.isLogBehind(c.nowMillis) || (c.isRecovered && !status.HasPeerHeads)
 	if largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return !held.hasEvidence }), c.header.epoch); largest != nil {

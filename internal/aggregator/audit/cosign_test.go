@@ -171,7 +171,7 @@ func TestRetirementReturnsTheLastHead(t *testing.T) {
 	c.requireCosignature(m, 0)
 	last, err := m.core.Retire(c.sealRetirement("owner"))
 	c.requireNoError(err)
-	c.requireNoError(protocol.NewCosigners(c.genesis.ID(), c.identity, &c.genesis.Log).VerifyLastHead(last))
+	c.requireNoError(protocol.NewCosigners(c.genesis.ID(), c.identity, &c.genesis.Log).VerifyLastHead(&last.LastHead))
 	if last.Head != c.server.Checkpoint().TreeHead {
 		t.Errorf("last head has size %d; expected %d", last.Head.Size, c.server.Size())
 	}

@@ -49,3 +49,36 @@ func (c *Core) omitsCosignedHead(epoch, size uint64) bool {
 	group, _, _ := c.tip.ConfigurationAt(epoch).FindAggregator(c.self)
 	return size < head.Size && group == 0 && !c.suspension.isRetired && c.containsHead(head)
 }
+
+// peerProposals has, by peer, a proposal that the log lacked when it arrived.
+type peerProposals map[protocol.PublicKey]peerProposal
+
+type peerProposal struct {
+	protocol.TreeHead
+	// missingMillis is the time since which the log has lacked this peer's proposals.
+	missingMillis uint64
+}
+
+// recordPeerProposal takes an unverified proposal. It keeps an earlier one until the log reaches it, because every newer one may be beyond the log too.
+func (c *Core) recordPeerProposal(peer protocol.PublicKey, proposal protocol.Proposal) {
+	added := peerProposal{proposal.Head, c.nowMillis}
+	if known, found := c.peerProposals[peer]; found && !c.containsHead(known.TreeHead) {
+		if added.missingMillis = known.missingMillis; known.TreeHead == added.TreeHead || (known.Size > c.log.Size && known.Size <= added.Size) {
+			return
+		}
+	}
+	if delete(c.peerProposals, peer); !c.containsHead(added.TreeHead) && c.config.Identity.VerifyProposal(proposal) == nil {
+		c.peerProposals[peer] = added
+	}
+}
+
+// hasOtherBranch reports whether a member cosigns outside the log, and the server has proposed a head beyond committedSize that the log lacks.
+// A faulty member can invent the cosignature but not the proposal. One that a restore has abandoned counts only until a commitment reaches its size.
+func (c *Core) hasOtherBranch(committedSize uint64) bool {
+	for _, proposal := range c.peerProposals {
+		if proposal.Size > committedSize && c.nowMillis >= proposal.missingMillis+behindDelayMillis && !c.containsHead(proposal.TreeHead) {
+			return c.confirmations.countUnmatchedMembers(c.nowMillis) > 0
+		}
+	}
+	return false
+}

@@ -1,24 +1,24 @@
 package audit_test
 
 import (
-	"errors"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // isUnconfirmedHeadUnverified lets members 0 and 1 cosign a proposal of an honest provider, which member 2 gets only after epoch 1.
-// Faulty member 3 reports epoch 0 overdue, and gives the provider no cosignature.
-func isUnconfirmedHeadUnverified(t *testing.T, inventsHead bool) bool {
+// Faulty member 3 reports epoch 0 overdue, and gives the provider no cosignature. With selectProposal, it shows its peers that and one of an invented head.
+func isUnconfirmedHeadUnverified(t *testing.T, selectProposal func(*cluster, *protocoltest.Log) protocol.Proposal) bool {
 	c := newCluster(t, 0)
 	proposal, faulty := forkPadded(c.server, 3), c.members[3]
 	proposeLog(proposal, c.members[:2]...)
 	for _, m := range c.members[:2] {
 		m.core.Cosign()
-		if inventsHead {
+		if selectProposal != nil {
 			summary := faulty.core.Summarize(false)
 			summary.Cosignature = new(protocol.NewCosigners(c.genesis.ID(), c.identity, &c.genesis.Log).Cosign(protocol.TreeHead{Size: proposal.Size(), Root: protocol.Hash{1}}, 3, faulty.key))
+			summary.Proposal = selectProposal(c, proposal)
 			m.core.ReceiveSummary(faulty.key.Public(), summary)
 		}
 	}
@@ -36,15 +36,41 @@ func isUnconfirmedHeadUnverified(t *testing.T, inventsHead bool) bool {
 }
 
 func TestSlowMemberAndFalseReportsOnlyDelayAVerdict(t *testing.T) {
-	if isUnconfirmedHeadUnverified(t, false) {
+	if isUnconfirmedHeadUnverified(t, nil) {
 		t.Error("epoch 0 of an honest provider is not consistent")
 	}
 }
 
 func TestSlowMemberAndInventedCosignatureOnlyDelayAVerdict(t *testing.T) {
-	var err error
-	if isUnconfirmedHeadUnverified(t, true) {
-		err = errors.New("epoch 0 of an honest provider is not consistent")
+	for name, selectProposal := range map[string]func(*cluster, *protocoltest.Log) protocol.Proposal{
+		"no proposal": func(*cluster, *protocoltest.Log) protocol.Proposal { return protocol.Proposal{} },
+		"forged proposal": func(_ *cluster, log *protocoltest.Log) protocol.Proposal {
+			return protocol.Proposal{Head: protocol.TreeHead{Size: log.Size(), Root: protocol.Hash{1}}}
+		},
+		"latest proposal": func(c *cluster, log *protocoltest.Log) protocol.Proposal {
+			return c.signProposal(log.Checkpoint().TreeHead)
+		},
+		"abandoned proposal below the commitment": func(c *cluster, _ *protocoltest.Log) protocol.Proposal {
+			return c.signProposal(protocol.TreeHead{Size: c.server.Size(), Root: protocol.Hash{1}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if isUnconfirmedHeadUnverified(t, selectProposal) {
+				t.Error("epoch 0 of an honest provider is not consistent")
+			}
+		})
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+// A faulty member that pretends to be slow may have confirmed the head.
+func TestCosignatureOnAnotherProposedBranchMakesAnOmittedHeadOverdue(t *testing.T) {
+	if !isUnconfirmedHeadUnverified(t, func(c *cluster, log *protocoltest.Log) protocol.Proposal {
+		return c.signProposal(protocol.TreeHead{Size: log.Size(), Root: protocol.Hash{1}})
+	}) {
+		t.Error("epoch 0 is consistent; expected unverified")
+	}
+}
+
+func (c *cluster) signProposal(head protocol.TreeHead) protocol.Proposal {
+	return c.identity.SignProposal(head, protocoltest.NewKey("server"))
 }

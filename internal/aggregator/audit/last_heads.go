@@ -50,13 +50,17 @@ func (h *peerHeads) hasQuorum(group protocol.AggregatorGroup, self protocol.Publ
 
 // lacksHonestHead reports whether the log has lacked the heads of f+1 members of group for blockCount blocks.
 func (h *peerHeads) lacksHonestHead(group protocol.AggregatorGroup, blockCount, tipHeight uint64) bool {
-	missingCount := 0
+	return h.countMissing(group, blockCount, tipHeight) > len(group)-group.Quorum()
+}
+
+// countMissing counts the members of group whose heads the log has lacked for blockCount blocks.
+func (h *peerHeads) countMissing(group protocol.AggregatorGroup, blockCount, tipHeight uint64) (missingCount int) {
 	for _, member := range group {
-		if head := h.heads[member.PublicKey]; head != nil && !h.isContained(head) && tipHeight >= head.firstHeight+blockCount {
+		if head := h.heads[member.PublicKey]; head != nil && !h.isContained(head) && (blockCount == 0 || tipHeight >= head.firstHeight+blockCount) {
 			missingCount++
 		}
 	}
-	return missingCount > len(group)-group.Quorum()
+	return missingCount
 }
 
 // hasRecoveredHeads reports whether the log contains the last heads of 2f peers, one of which has whatever this node confirmed with an earlier disk.

@@ -30,7 +30,7 @@ func TestPendingDeletionsStopReadsAndFollowTheLastHead(t *testing.T) {
 	m.core.Tick(c.nowMillis + 100)
 	last, err := m.core.Retire(c.sealRetirement("owner"))
 	c.requireNoError(err)
-	response, signer := protocol.RetireResponse{LastHead: *last, Deletions: m.core.ListUnconfirmedDeletions()}, c.genesis.Log.AggregatorGroups[0][0].PublicKey
+	response, signer := *last, c.genesis.Log.AggregatorGroups[0][0].PublicKey
 	if !slices.Equal(response.Deletions, deletions) {
 		t.Fatalf("the last head has the deletions %+v; expected %+v", response.Deletions, deletions)
 	}

@@ -14,19 +14,34 @@ type newDisk struct {
 // Code implements wire.Message.
 func (d *newDisk) Code(c *wire.Codec) { c.Bool(&d.isCatchingUp) }
 
-// updateNewDisk applies the conditions of findReadSuspension, but also after a retirement and before a handover.
-func (c *Core) updateNewDisk() {
-	if !c.newDisk.isCatchingUp || !c.isRecovered {
+// updateCatchUp applies the conditions of findReadSuspension, but also after a retirement and before a handover.
+func (c *Core) updateCatchUp() {
+	if c.hasCaughtUp || !c.isRecovered {
 		return
 	}
 	lacksNoView := !c.isConvicted() && c.tip.ConvictionCount == 0 && c.hasRecoveredHeads() && !c.hasMissingView()
-	if lacksNoView || c.containsEveryPeerHead(c.findOwnGroup()) {
+	if c.hasCaughtUp = lacksNoView || c.containsEveryPeerHead(c.findOwnGroup()); c.hasCaughtUp && c.newDisk.isCatchingUp {
 		c.newDisk.isCatchingUp, c.effects.Sync = false, true
 		c.putValue(string(kindNewDisk), &c.newDisk) // It may be the only stored value, and no value means a new disk.
 	}
 }
 
-// checkLastHead returns an error unless the last head extends everything that this node has helped to confirm, also with an earlier disk.
+// isLastHeadUncertain reports whether a peer has shown a head that this node has lacked since its start. No node can tell an old disk from a restart.
+func (c *Core) isLastHeadUncertain() bool {
+	return !c.hasCaughtUp && c.peerHeads.countMissing(c.findOwnGroup(), 0, c.tipHeight) > 0
+}
+
+// CountLastHeads returns how many of the last heads of headCount members of group count. Up to f uncertain ones are among the tolerated faults.
+func CountLastHeads(group protocol.AggregatorGroup, headCount, uncertainCount int) int {
+	return headCount - uncertainCount + min(uncertainCount, len(group)-group.Quorum())
+}
+
+// HasLastHeadQuorum reports whether the last heads of headCount members of group include every confirmed write that a member retains.
+func HasLastHeadQuorum(group protocol.AggregatorGroup, headCount, uncertainCount int) bool {
+	return headCount == len(group) || CountLastHeads(group, headCount, uncertainCount) >= group.Quorum()
+}
+
+// checkLastHead returns an error while this node knows that it may have lost a write that it has helped to confirm.
 func (c *Core) checkLastHead() error {
 	if err := c.checkRecovery(); err != nil || !c.newDisk.isCatchingUp {
 		return err

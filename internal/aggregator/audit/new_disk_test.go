@@ -1,18 +1,17 @@
 package audit_test
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // countSideLastHeads lets members 0 to 2 confirm a write. Members 1 and 2 then lose their disks, one after the other, and replay
-// the side branch of member 3. It returns how many of members 1 to 3 give a last head, all of which lack the write.
-func countSideLastHeads(t *testing.T, restoresOldDisk bool) (headCount int) {
+// the side branch of member 3. It returns how many last heads of members 1 to 3 count, all of which lack the write.
+func countSideLastHeads(t *testing.T, restoresOldDisk bool) int {
 	c := newCluster(t, 0)
 	confirmed, side, oldLog := c.server.Fork(), c.server.Fork(), c.server.Fork()
 	oldDisks := []map[string][]byte{maps.Clone(c.members[1].disk), maps.Clone(c.members[2].disk)}
@@ -37,14 +36,17 @@ func countSideLastHeads(t *testing.T, restoresOldDisk bool) (headCount int) {
 	}
 	c.restartMembers()
 	c.runBlocks(2)
+	var headCount, uncertainCount int
 	for _, m := range c.members[1:] {
-		if _, err := m.core.Retire(c.sealRetirement("owner")); err == nil {
-			headCount++
+		if last, err := m.core.Retire(c.sealRetirement("owner")); err == nil {
+			if headCount++; last.IsUncertain {
+				uncertainCount++
+			}
 		} else if !protocol.HasCode(err, protocol.CodeUnavailable) {
 			t.Fatal(err)
 		}
 	}
-	return headCount
+	return audit.CountLastHeads(c.genesis.Log.AggregatorGroups[0], headCount, uncertainCount)
 }
 
 func TestWipedMembersOnASideBranchGiveNoLastHead(t *testing.T) {
@@ -53,12 +55,29 @@ func TestWipedMembersOnASideBranchGiveNoLastHead(t *testing.T) {
 	}
 }
 
-func TestRestoredMembersOnASideBranchGiveNoLastHead(t *testing.T) {
-	var err error
-	if countSideLastHeads(t, true) == 3 {
-		err = errors.New("2f+1 last heads lack the confirmed write")
+func TestRestoredMembersOnASideBranchGiveNoQuorumOfLastHeads(t *testing.T) {
+	if headCount := countSideLastHeads(t, true); headCount >= 3 {
+		t.Fatalf("%d last heads that count lack the confirmed write; expected fewer than 3", headCount)
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestRestartsAfterAConvictionLeaveLastHeadsCertain(t *testing.T) {
+	c := newCluster(t, 0)
+	side := c.server.Fork()
+	writeKey(c.server, "key", "confirmed")
+	writeKey(side, "key", "side")
+	c.attestView(side.Checkpoint(), 0, 1, 2)
+	c.runBlocks(4)
+	c.members[3].core = nil
+	for _, m := range c.members[:3] {
+		c.startMember(m)
+	}
+	c.runBlocks(4)
+	for index, m := range c.members[:3] {
+		if last, err := m.core.Retire(c.sealRetirement("owner")); err != nil || last.IsUncertain || m.core.GetEvidence() == nil {
+			t.Errorf("member %d has the last head %+v with error %v; expected a certain one, and evidence", index, last, err)
+		}
+	}
 }
 
 func TestWipedMemberGivesItsLastHeadOnceItHasCaughtUp(t *testing.T) {

@@ -42,7 +42,7 @@ func (c *Core) findOmission() omission {
 		return omission{reason: protocol.ReasonWriteWithheld}
 	}
 	// Without another branch, slow peers will cosign the head too, and it then becomes due.
-	if c.omitsCosignedHead(epoch, latest.Size) && (c.confirmations.countUnmatchedMembers(c.nowMillis) > 0 || c.isOverdueAtPeer(epoch)) {
+	if c.omitsCosignedHead(epoch, latest.Size) && (c.hasOtherBranch(latest.Size) || c.isOverdueAtPeer(epoch)) {
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	}
 	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.

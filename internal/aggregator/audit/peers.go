@@ -36,6 +36,8 @@ type Summary struct {
 	ActiveSequence uint64
 	// LastHead extends every head that the sender has cosigned.
 	LastHead protocol.TreeHead
+	// Proposal extends the sender's log, or is zero.
+	Proposal protocol.Proposal
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
 	// OverflowEpoch, if set, limits IsComplete to the views of earlier epochs.
@@ -56,6 +58,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	c.Uint(&s.AcknowledgmentEpoch)
 	c.Uint(&s.ActiveSequence)
 	s.LastHead.Code(c)
+	s.Proposal.Code(c)
 	c.Bool(&s.IsComplete)
 	hasOverflow := s.OverflowEpoch != nil
 	if c.Bool(&hasOverflow); hasOverflow {
@@ -104,8 +107,9 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, LastHead: c.getLastHead(), IsComplete: true}
 	summary.Cosignature, summary.Deletions = c.GetLastCosignature(), c.ListForcedDeletions()
-	if checkpoint := c.config.Log.GetStatus().Checkpoint; checkpoint.Size > 0 {
-		summary.Views = append(summary.Views, checkpoint)
+	status := c.config.Log.GetStatus()
+	if summary.Proposal = status.Proposal; status.Checkpoint.Size > 0 {
+		summary.Views = append(summary.Views, status.Checkpoint)
 	}
 	for _, held := range slices.Backward(c.segments) {
 		summary.Views, summary.OverflowEpoch = append(summary.Views, held.largest), new(held.epoch)
@@ -144,6 +148,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	c.recordHandoverAnswer(peer, answer, summary.LastHead)
 	c.adoptDeletions(peer, summary)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
+	c.recordPeerProposal(peer, summary.Proposal)
 	if summary.Cosignature != nil {
 		c.confirmations.receiveCosignature(*summary.Cosignature, c.nowMillis)
 	}

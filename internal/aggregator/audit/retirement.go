@@ -34,7 +34,7 @@ func (c *Core) markRetired() {
 
 // Retire ends cosigning permanently if sealed passes checkRetirement. A node that passes checkLastHead also returns
 // its last head. One outside group 0 signs as member 0: until a handover is complete, only replaced members know what they confirmed.
-func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
+func (c *Core) Retire(sealed []byte) (*protocol.RetireResponse, error) {
 	if err := c.checkRetirement(sealed); err != nil {
 		return nil, err
 	}
@@ -47,8 +47,10 @@ func (c *Core) Retire(sealed []byte) (*protocol.LastHead, error) {
 		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}
 	c.refreshLog()
-	last := membership.SignLastHead(c.getLastHead(), membership.Member, c.config.Key, c.ListUnconfirmedDeletions()...)
-	return &last, c.err
+	response := &protocol.RetireResponse{Deletions: c.ListUnconfirmedDeletions(), IsUncertain: c.isLastHeadUncertain()}
+	response.Head = c.getLastHead()
+	membership.SignRetireResponse(response, membership.Member, c.config.Key)
+	return response, c.err
 }
 
 // ListUnconfirmedDeletions returns the forced deletions that the last head signs. It includes those that the log has applied

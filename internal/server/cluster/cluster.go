@@ -166,11 +166,6 @@ func (c *Cluster) Propose(proposal []byte) {
 	c.update(func(now time.Duration) { c.core.Propose(now, proposal) })
 }
 
-// RaiseTerm makes a leader whose term is below minimum win a higher one.
-func (c *Cluster) RaiseTerm(minimum uint64) {
-	c.update(func(now time.Duration) { c.core.RaiseTerm(now, minimum) })
-}
-
 // Configure replaces the configured membership.
 func (c *Cluster) Configure(membership replication.Membership) {
 	c.update(func(time.Duration) { c.core.Configure(membership) })

@@ -73,8 +73,6 @@ type Effects struct {
 	HeadQueries []protocol.PublicKey
 	// Queries go to aggregators, and the responses to AddComparison.
 	Queries []Query
-	// MinimumTerm, unless 0, goes to replication.Core.RaiseTerm.
-	MinimumTerm uint64
 	// Proposal, unless nil, is an encoded Load for replication.Core.Propose.
 	Proposal []byte
 }
@@ -125,8 +123,6 @@ type attempt struct {
 	// The entries from loadStart are not proposed again before loadExpiry.
 	loadStart  uint64
 	loadExpiry time.Duration
-	// minimumTerm is the least Raft term in which this replica loads entries, or 0 until it has some.
-	minimumTerm uint64
 }
 
 // New returns a core whose log is not current.

@@ -18,9 +18,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// restoredTerm exceeds the size of every log, as after earlier restores.
-const restoredTerm = 100
-
 var (
 	configuration = &protocoltest.NewGenesis(1).Log
 	identity      = protocol.NewLog(configuration.Descriptor, nil)
@@ -41,7 +38,7 @@ func openLog(t *testing.T, ticks string) *directory.Store {
 
 func newLeader(store *directory.Store) *Core {
 	c, membership := New(Config{Key: protocol.PublicKey{1}, Identity: identity, Configuration: configuration, Log: store}), &replication.Membership{Voters: []protocol.PublicKey{{1}, {2}, {3}}}
-	c.SetCluster(replication.Status{Term: restoredTerm, Leader: protocol.PublicKey{1}, HasAppliedTerm: true, Membership: membership, Configured: membership})
+	c.SetCluster(replication.Status{Leader: protocol.PublicKey{1}, HasAppliedTerm: true, Membership: membership, Configured: membership})
 	c.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*configuration}})
 	return c
 }
@@ -122,11 +119,7 @@ func TestLeaderContinuesTheLogOfAQuorum(t *testing.T) {
 						c.AddComparison(query, response)
 					}
 				}
-				c.cluster.Term = max(c.cluster.Term, effects.MinimumTerm)
 				if load := new(Load); effects.Proposal != nil {
-					if c.cluster.Term == restoredTerm {
-						t.Error("the leader loads entries in a term that the lost Raft history may have used")
-					}
 					testutil.RequireNoError(t, wire.Decode(effects.Proposal, load))
 					for range 2 { // The repetition must change nothing.
 						testutil.RequireNoError(t, store.RestoreEntries(load.Start, load.Entries, load.Values, directory.Commit{}))

@@ -85,28 +85,19 @@ func (c *Core) proposeLoad(size uint64) bool {
 	sources := c.listSources(size)
 	var load Load
 	var byteCount int
-	var proposedSize uint64
 	for _, source := range sources {
 		if len(source.page.Entries) <= len(load.Entries) {
 			continue
 		}
 		if candidate, candidateBytes := c.selectEntries(&source.page, sources); len(candidate.Entries) > len(load.Entries) {
-			load, byteCount, proposedSize = candidate, candidateBytes, source.response.Page.GetProposal().Head.Size
+			load, byteCount = candidate, candidateBytes
 		}
 	}
-	switch {
-	case len(load.Entries) == 0:
-		return false
-	case !c.canLoad():
-	case c.minimumTerm == 0 || c.cluster.Term < c.minimumTerm:
-		// The lost Raft history had fewer terms than entries. A replica that returns with it must lose elections, and notice the conflict.
-		c.minimumTerm = c.cluster.Term + proposedSize
-		c.effects.MinimumTerm = c.minimumTerm
-	default:
+	if len(load.Entries) > 0 && c.canLoad() {
 		c.effects.Proposal = wire.Encode(&load)
 		c.loadStart, c.loadExpiry = size, c.now+loadTimeout*time.Duration(1+byteCount/maxLoadBytes)
 	}
-	return true
+	return len(load.Entries) > 0
 }
 
 // selectEntries returns the longest prefix of page that conflicts with no log of some quorum. The longest

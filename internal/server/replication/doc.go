@@ -35,7 +35,7 @@
 //     f+1 have recovered. It must also contain the checkpoints of the ledger and the other aggregators, if they answer within 2 s more.
 //     When most voters restart together, the running replicas repeat this step. A convicted log skips it.
 //  3. If members are ahead, the leader applies its Raft log, and then loads their entries and values through Raft. It takes an entry that
-//     the server has proposed and that no log of some quorum contradicts. The Raft term jumps beyond the log's size.
+//     the server has proposed and that no log of some quorum contradicts. The Raft term of a cold start is its time.
 //
 // Empty voters start a cluster only if the log is new or a member retains all of it and, above membership_version 0, every peer has
 // answered. A replica ignores the messages of any other cluster.

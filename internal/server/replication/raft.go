@@ -163,19 +163,7 @@ func (c *Core) hasLostEntries(rejection *raftpb.Message) (hasLost bool) {
 // restartTerm makes the leader win a new term at once. Raft lowers a follower's match index at no other time.
 func (c *Core) restartTerm(rejection *raftpb.Message) {
 	c.effects.Warnings.Addf("follower %s lost acknowledged entries; starting a new term", c.findKey(rejection.GetFrom()))
-	c.campaignAfter(rejection.GetTerm() + 1)
-}
-
-// RaiseTerm makes a leader whose term is below minimum win a higher one at once.
-func (c *Core) RaiseTerm(now time.Duration, minimum uint64) {
-	if c.now = now; c.isLeader() && c.state.Term < minimum {
-		c.campaignAfter(minimum)
-		c.advance()
-	}
-}
-
-func (c *Core) campaignAfter(term uint64) {
-	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &c.id, To: &c.id, Term: &term}) // This type is never refused.
+	_ = c.raft.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &c.id, To: &c.id, Term: new(rejection.GetTerm() + 1)}) // This type is never refused.
 }
 
 // advance turns the Raft library's output into effects. Every event ends with it, so recovery answers include

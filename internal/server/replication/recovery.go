@@ -255,8 +255,22 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		if r.awaitsFirstVoters {
 			r.nextTime = now
 		}
+		if isColdStart {
+			outcome.term = findUnusedTerm(outcome.term, findNewestAnswer(c.config.Key, r.answers).Voters, c.incarnations)
+		}
 		c.adoptOutcome(outcome)
 	}
+}
+
+// findUnusedTerm returns the term of a cold start, which is at least knownTerm. All disks may be old, and Raft cannot tell two histories
+// of one term apart. So the term is the start time of the last voter, on which the voters agree. Above that time it keeps its low bits.
+func findUnusedTerm(knownTerm uint64, voters []protocol.PublicKey, known incarnations) uint64 {
+	const lowBitsModulus, maxStartTime = 1 << 20, 1 << 52
+	var startTime uint64
+	for _, voter := range voters {
+		startTime = max(startTime, known[deriveID(voter)]%maxStartTime)
+	}
+	return max(startTime, knownTerm+(startTime-knownTerm)%lowBitsModulus)
 }
 
 // isOtherLog reports whether a peer has another log, as during a key rotation on the same machines. Earlier releases send no logID.

@@ -88,14 +88,14 @@ func (a *aggregator) answerPush(source logCopy, start uint64, respond func(*api.
 }
 
 // retire implements member.
-func (a *aggregator) retire(sealed []byte) (protocol.TreeHead, bool) {
-	var last *protocol.LastHead
+func (a *aggregator) retire(sealed []byte) (*protocol.RetireResponse, bool) {
+	var last *protocol.RetireResponse
 	var err error
 	if !a.step(func() { last, err = a.core.Retire(sealed) }) || err != nil {
-		return protocol.TreeHead{}, false
+		return nil, false
 	}
 	a.recordCause(causeRetirement, a.world.nowMillis)
-	return last.Head, true
+	return copyMessage(last), true
 }
 
 func (a *aggregator) recordAdoption(views []protocol.Checkpoint) {

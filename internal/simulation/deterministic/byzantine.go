@@ -29,6 +29,8 @@ type lies struct {
 	postsBundles, postsOK, postsHeld bool
 	// postsOverdue and forgesEvidence report the server whatever it does.
 	postsOverdue, forgesEvidence bool
+	// inventsHeads cosigns only heads that the server never proposed.
+	inventsHeads bool
 }
 
 func newByzantineAggregator(w *world) *byzantineAggregator {
@@ -48,6 +50,9 @@ func newByzantineAggregator(w *world) *byzantineAggregator {
 	}
 	if w.plan.isolatesAggregator {
 		b.lies = lies{answers: true, postsBundles: true, postsOverdue: true}
+	}
+	if w.plan.delaysMember {
+		b.lies = lies{answers: true, postsBundles: true, postsOverdue: true, inventsHeads: true}
 	}
 	if b.viewStatus = protocol.ViewMatched; w.plan.isProviderHonest() {
 		b.viewStatus = drawElement(w.random, protocol.ViewMatched, protocol.ViewUnknown, protocol.ViewConflicting)
@@ -143,6 +148,10 @@ func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	if w := b.world; w.plan.cheat.withholdsCheckpoints {
 		summary.Cosignature = &b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), w.main.checkpoint.TreeHead)[0]
 	}
+	if w := b.world; b.inventsHeads {
+		head := protocol.TreeHead{Size: w.main.getSize(), Root: w.drawHash()}
+		summary.Cosignature, summary.Proposal.Head = &b.cosign(protocol.NewCosigners(w.ledgerID, w.identity, &w.genesis.Log), head)[0], head
+	}
 	return summary, b.answers
 }
 
@@ -165,7 +174,7 @@ func (*byzantineAggregator) cosign(cosigners *protocol.Cosigners, head protocol.
 // answerPush implements member. The cosignature is on a head that is not the server's if the aggregator forges.
 func (b *byzantineAggregator) answerPush(source logCopy, _ uint64, respond func(*api.CosignResponse)) {
 	w, head := b.world, source.checkpoint.TreeHead
-	if b.forgesEvidence {
+	if b.forgesEvidence || b.inventsHeads {
 		head.Root[0]++
 	}
 	if b.answers {
@@ -180,8 +189,8 @@ func (b *byzantineAggregator) answerBoundary() (protocol.EpochResponse, bool) {
 }
 
 // retire implements member.
-func (b *byzantineAggregator) retire([]byte) (protocol.TreeHead, bool) {
-	return protocol.TreeHead{}, b.answers
+func (b *byzantineAggregator) retire([]byte) (*protocol.RetireResponse, bool) {
+	return new(protocol.RetireResponse), b.answers
 }
 
 // getSource implements logSource. The faulty aggregator passes on what the provider serves to anybody, but only in order to delay it.

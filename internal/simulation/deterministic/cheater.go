@@ -160,6 +160,12 @@ func (s *cheater) startCheat() {
 			s.isTargeted[index] = index >= drawElement(w.random, groupSize-1, groupSize-1, groupSize-2)+min(1, w.plan.replacedCount)
 		}
 	}
+	if schedule := w.plan.auditSchedule; schedule != nil && schedule.name == restoreScheduleName {
+		w.scheduleMillis(1, func() { // Otherwise a member of the quorum may fetch the side branch from its peer.
+			w.readBranch(w.main, decoyKey)
+			s.pushLog()
+		})
+	}
 	if s.cheat.releasesLog {
 		w.schedule(w.drawBetween(epochBlocks, 3*epochBlocks)*stepsPerSlot, func() {
 			w.tracef("server releases its log")

@@ -33,11 +33,13 @@ type cluster struct {
 	cosignatures []protocol.Cosignature
 	// deleter is nil outside WorkloadForcing.
 	deleter *deleter
+	// leaders has the process that has led each term.
+	leaders map[uint64]leaderProcess
 	clusterFaults
 }
 
 func addCluster(w *world) *cluster {
-	c := &cluster{world: w}
+	c := &cluster{world: w, leaders: map[uint64]leaderProcess{}}
 	for index := range w.plan.voterCount + w.plan.readReplicaCount {
 		r := &serverReplica{world: w, cluster: c, key: replicaKeys[index].Public()}
 		r.process, r.clockOffsetMillis = w.addProcess(fmt.Sprint("replica", index), r), maxClockStepMillis
@@ -102,6 +104,9 @@ func (c *cluster) tick() {
 			r.sendLocalRead()
 		}
 	}
+	if w.plan.delaysMember && w.step == epochBlocks/2*stepsPerSlot {
+		w.delayMember()
+	}
 	c.tickFaults()
 }
 
@@ -136,6 +141,22 @@ func (c *cluster) checkAgreedHead(r *serverReplica, head protocol.TreeHead) (isO
 		w.failf(NoFalseConviction, "%s proposes a head of size %d that conflicts with the proposed log of size %d", r.name, head.Size, main.getSize())
 	}
 	return isOnLog
+}
+
+type leaderProcess struct {
+	name        string
+	incarnation uint64
+}
+
+// checkLeader requires one leader for each term, also across restores, because Raft takes entries of equal positions to be equal.
+func (c *cluster) checkLeader(r *serverReplica) {
+	if status := r.replication.GetStatus(); status.Leader == r.key {
+		own := leaderProcess{r.name, uint64(r.incarnation)}
+		if earlier, found := c.leaders[status.Term]; found && earlier != own {
+			c.world.failf(Rule, "%s leads term %d, which an earlier process of %s has led", r.name, status.Term, earlier.name)
+		}
+		c.leaders[status.Term] = own
+	}
 }
 
 // stopReplica handles an error of a core. The operator replaces the disk of a replica that has diverged.

@@ -25,7 +25,7 @@ type member interface {
 	answerBoundary() (protocol.EpochResponse, bool)
 	compareLog(request api.CompareRequest) (*api.LogComparison, bool)
 	// retire takes the owner's sealed retirement and returns the last head.
-	retire(sealed []byte) (protocol.TreeHead, bool)
+	retire(sealed []byte) (*protocol.RetireResponse, bool)
 }
 
 func (w *world) findMember(key protocol.PublicKey) member {

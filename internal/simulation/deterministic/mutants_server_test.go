@@ -62,7 +62,7 @@ var serverMutants = map[string]mutant{
 
 	"restore_loads_nothing":             {Progress, []patch{{loadPath, "c.effects.Proposal = wire.Encode(&load)", ""}}},
 	"restore_without_values":            {Rule, []patch{{loadPath, "record.CheckValue() == nil", "true"}}},
-	"restore_keeps_the_term":            {Progress, []patch{{loadPath, "case c.minimumTerm == 0 || c.cluster.Term < c.minimumTerm:", "case false:"}}},
+	"cold_start_repeats_a_term":         {Rule, []patch{{recoveryPath, "\t\tif isColdStart {", "\t\tif false {"}}},
 	"restore_of_the_longest_log":        {Progress, []patch{{loadPath, "return slices.Contains(holders, node) || slices.Contains(shorter, node)", "return true"}}},
 	"obsolete_store_stays":              {Progress, []patch{{continuityPath, "c.servedHead.Size > 0 && !c.isConvicted()", "false"}}},
 	"snapshot_must_have_the_saved_head": {Progress, []patch{{continuityPath, "!s.IsCurrent && size < savedSize", "false"}}},

@@ -73,7 +73,7 @@ func (t *policyThief) attack(final *contract.LogState) {
 	}
 	target := w.findMember(drawElement(w.random, aggregatorKeys[:groupSize]...).Public())
 	if honest, isHonest := target.(*aggregator); isHonest {
-		call(w, t.process, honest.getProcess(), func() (protocol.TreeHead, bool) { return honest.retire(sealed) }, func(protocol.TreeHead) {
+		call(w, t.process, honest.getProcess(), func() (*protocol.RetireResponse, bool) { return honest.retire(sealed) }, func(*protocol.RetireResponse) {
 			w.failf(Rule, "%s has stopped cosigning for the thief", honest.name)
 		})
 	}

@@ -80,6 +80,8 @@ type plan struct {
 	retirementSlot, listingSlot uint64
 	// stopsRetiredServers crashes every replica just after the owner has collected the last heads.
 	stopsRetiredServers bool
+	// delaysMember stops one correct aggregator for over an epoch, while the faulty one invents heads and reports overdue.
+	delaysMember bool
 
 	tactics []tactic
 	// auditSchedule, if set, replaces the random faults.

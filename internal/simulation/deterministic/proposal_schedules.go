@@ -12,23 +12,34 @@ type proposalSchedule struct {
 	hasFaultyAggregator bool
 }
 
+const restoreScheduleName = "old disks on a side branch before a retirement"
+
 var proposalSchedules = []proposalSchedule{
 	{auditSchedule{"confirmed write without a checkpoint", "old commitment", (*adversary).confirmWrite}, false},
 	{auditSchedule{"proposal beyond the window", "old commitment", (*adversary).proposePaddedLog}, false},
 	{auditSchedule{"power loss after a view above the checkpoint", "old commitment", (*adversary).crashAfterMatchedView}, false},
 	{auditSchedule{"disk losses between two proposed branches", "split aggregators", (*adversary).proposeForkToEmptyDisks}, false},
 	{auditSchedule{"confirmation beside another proposed branch", "split aggregators", (*adversary).confirmWrite}, true},
+	{auditSchedule{restoreScheduleName, "split aggregators", (*adversary).restoreCosignersOnSideBranch}, false},
 }
 
-// drawProposalSchedule selects one of proposalSchedules, or an honest provider that leaves a confirmed head uncommitted.
+// drawProposalSchedule selects one of proposalSchedules, or an honest provider that leaves a confirmed head uncommitted or gets no quorum for a while.
 func (p *plan) drawProposalSchedule(random *rand.Rand) {
-	if index := random.IntN(len(proposalSchedules) + 1); index < len(proposalSchedules) {
+	// The last schedule and the two honest plans share one of the first draws.
+	index := random.IntN(len(proposalSchedules))
+	if index == len(proposalSchedules)-1 {
+		index += random.IntN(3)
+	}
+	if index < len(proposalSchedules) {
 		p.applyProposalSchedule(&proposalSchedules[index], random)
 		return
 	}
 	p.loadHonestProvider()
-	p.stopsRetiredServers, p.retirementSlot, p.faultSlots = true, epochBlocks+random.Uint64N(epochBlocks), 6*epochBlocks
-	p.isolatesVictim, p.replicaRequestRate = false, 0.2
+	if p.isolatesVictim, p.replicaRequestRate, p.faultSlots = false, 0.2, 6*epochBlocks; index == len(proposalSchedules) {
+		p.stopsRetiredServers, p.retirementSlot = true, epochBlocks+random.Uint64N(epochBlocks)
+	} else {
+		p.delaysMember, p.hasFaultyAggregator, p.signsUnconfirmed, p.clientRate, p.writerRate = true, true, false, 0, 0
+	}
 }
 
 // applyProposalSchedule starts no client, because its attestation would bring the aggregators a checkpoint.
@@ -37,6 +48,9 @@ func (p *plan) applyProposalSchedule(schedule *proposalSchedule, random *rand.Ra
 	p.cheat.withholdsCheckpoints, p.cheat.commitsOld = true, true
 	p.auditLimits.CosignWindow = paddingEntries / 2
 	p.hasFaultyAggregator, p.faultKinds, p.clientRate = schedule.hasFaultyAggregator, nil, 0
+	if schedule.name == restoreScheduleName {
+		p.retirementSlot = p.cheatSlot + 10
+	}
 }
 
 // serveBranch returns what an aggregator may read of b.
@@ -117,6 +131,33 @@ func (s *cheater) moveToSideBranch(aggregators []*aggregator) {
 		}
 	}
 	w.schedule(1, waitForCosignature)
+}
+
+// restoreCosignersOnSideBranch convicts the provider of a split. Two cosigners of the confirmed head then replay the side branch
+// from old disks, and the third is down when the owner first asks for the last heads.
+func (d *adversary) restoreCosignersOnSideBranch() {
+	w, s := d.world, d.world.cheater
+	w.signRequest(w.main, &serverRequest{write: &protocol.WriteRequest{Writes: w.newWrite(w.main.getRecord().Version + 1)}})
+	s.confirmBranch(w.main, func() {
+		s.cheat.withholdsCheckpoints, w.plan.cheat.withholdsCheckpoints = false, false
+		s.pushLog()
+		w.schedule(4*stepsPerSlot, func() {
+			for _, a := range w.aggregators[1:3] {
+				backup := a.clone()
+				backup.log, s.isTargeted[a.index] = logCopy{branch: w.main, size: s.oldCheckpoint.Size, checkpoint: s.oldCheckpoint}, true
+				w.crashProcessFor(a.process, 1)
+				a.replaceStorage(backup)
+			}
+			w.scheduleMillis(2, s.pushLog)
+		})
+	})
+	w.schedule((w.plan.retirementSlot-w.getSlot()-1)*stepsPerSlot, func() { w.crashProcess(w.aggregators[0].process, 3) })
+}
+
+// delayMember leaves the heads of two correct aggregators unconfirmed until an epoch's deadline has passed.
+func (w *world) delayMember() {
+	w.countEvent("delayed member beside invented heads")
+	w.crashProcess(drawElement(w.random, w.aggregators[:groupSize-1]...).process, 2*epochBlocks)
 }
 
 // checkWindow bounds the entries that a provider can get confirmed while it withholds their checkpoint.

@@ -63,6 +63,8 @@ var proposalMutants = map[string]mutant{
 	"recovery_ignores_last_heads":     {Confirmation, []patch{{auditPath + "last_heads.go", "return c.peerHeads.hasQuorum(", "return true || c.peerHeads.hasQuorum("}}},
 	"other_branch_blocks_the_verdict": {Timeliness, []patch{{auditPath + "overdue.go", "c.confirmations.isLogBehind(c.nowMillis)", "false"}}},
 	"retired_log_needs_its_servers":   {NoGuess, []patch{{auditPath + "reports.go", "c.listMissingCheckpoint()...", "c.listMissingCheckpoint()[:0]..."}}},
+	"invented_head_is_another_branch": {NoGuess, []patch{{auditPath + "cosigned_heads.go", "c.config.Identity.VerifyProposal(proposal) == nil", "true"}}},
+	"restored_member_is_certain":      {Confirmation, []patch{{auditPath + "new_disk.go", "return !c.hasCaughtUp && ", "return false && "}}},
 	"matched_view_is_not_stored": {Rule, []patch{
 		{auditPath + "views.go", "c.checkLogError(c.config.Log.AddCheckpoint(view))", "return protocol.ViewMatched"},
 	}},

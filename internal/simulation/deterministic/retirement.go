@@ -3,6 +3,7 @@ package deterministic
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -54,14 +55,18 @@ func (r *retirement) registerSuccessor() {
 func (r *retirement) collectLastHeads() {
 	w := r.world
 	r.isCollecting = true
-	collection[protocol.TreeHead]{
-		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: hasCount[protocol.TreeHead](aggregatorQuorum),
-		ask: func(index int, receive func(protocol.TreeHead)) {
+	collection[*protocol.RetireResponse]{
+		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: r.hasQuorum,
+		ask: func(index int, receive func(*protocol.RetireResponse)) {
 			target := w.findMember(aggregatorKeys[index].Public())
-			call(w, r.process, target.getProcess(), func() (protocol.TreeHead, bool) { return target.retire(r.sealed) }, receive)
+			call(w, r.process, target.getProcess(), func() (*protocol.RetireResponse, bool) { return target.retire(r.sealed) }, receive)
 		},
-	}.run(w, r.process, func(heads []protocol.TreeHead) {
-		if r.isCollecting = false; len(heads) == aggregatorQuorum {
+	}.run(w, r.process, func(responses []*protocol.RetireResponse) {
+		if r.isCollecting = false; r.hasQuorum(responses) {
+			var heads []protocol.TreeHead
+			for _, response := range responses {
+				heads = append(heads, response.Head)
+			}
 			r.lastHeads, r.postingSlot = heads, w.getSlot()+w.drawBetween(0, epochBlocks)
 			w.tracef("the owner has last heads of sizes %d, %d and %d", heads[0].Size, heads[1].Size, heads[2].Size)
 			w.countEvent("retirement")
@@ -72,6 +77,16 @@ func (r *retirement) collectLastHeads() {
 			}
 		}
 	})
+}
+
+func (r *retirement) hasQuorum(responses []*protocol.RetireResponse) bool {
+	uncertainCount := 0
+	for _, response := range responses {
+		if response.IsUncertain {
+			uncertainCount++
+		}
+	}
+	return audit.HasLastHeadQuorum(r.world.genesis.Log.AggregatorGroups[0], len(responses), uncertainCount)
 }
 
 // stopServers takes the honest provider away before it has committed to its last checkpoint, and until the log is frozen.

@@ -25,9 +25,6 @@ func (r *serverReplica) startRecoveryEffects(effects *recovery.Effects) {
 			r.update(func() { r.sequencing.Recovery.AddComparison(query, response) })
 		})
 	}
-	if effects.MinimumTerm > 0 {
-		r.update(func() { r.replication.RaiseTerm(r.getNow(), effects.MinimumTerm) })
-	}
 	if effects.Proposal != nil {
 		r.update(func() { r.replication.Propose(r.getNow(), effects.Proposal) })
 	}

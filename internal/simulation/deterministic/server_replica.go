@@ -125,7 +125,7 @@ func (r *serverReplica) update(event func()) {
 		r.cluster.stopReplica(r, err)
 		return
 	}
-	if w.options.Trace != nil {
+	if r.cluster.checkLeader(r); w.options.Trace != nil {
 		r.traceStatus(slices.Concat(replicationEffects.Warnings, sequencingEffects.Warnings))
 	}
 	r.startReplicationEffects(&replicationEffects)
