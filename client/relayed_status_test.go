@@ -114,3 +114,23 @@ func TestValidatorsAreAskedOnlyAfterEnoughAggregatorsToIncludeAnHonestOne(t *tes
 	expectEqual(t, "asked aggregators", f.countCalls(protocol.RouteRelayStatus, f.aggregators...), 2)
 	expectEqual(t, "enough validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) >= f.genesis.GetValidatorWitnessCount(), true)
 }
+
+func TestOverloadedValidatorsAreNoOutageOfTheLedger(t *testing.T) {
+	for name, c := range map[string]struct {
+		code           protocol.ErrorCode
+		answeringCount int
+		expected       error
+	}{
+		"outage":   {protocol.CodeUnavailable, 0, nil},
+		"overload": {protocol.CodeOverloaded, 0, client.ErrUnconfirmed},
+		"overload of all but the faulty validators and a partitioned one": {protocol.CodeOverloaded, protocoltest.NewGenesis(1).GetValidatorWitnessCount(), client.ErrUnconfirmed},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.change(func() { f.answersViews = true })
+			f.intercept(failWith(c.code), f.validators[c.answeringCount:]...)
+			_, err := f.newClient(client.Options{ManualAttestation: true, Confirmation: client.ConfirmationRequire}).Get(f.ctx, "key")
+			expectError(t, err, c.expected)
+		})
+	}
+}

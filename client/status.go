@@ -2,7 +2,7 @@ package client
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -101,7 +101,7 @@ func (s *statusChecker) runEvent(event func(now time.Time) *status.Check) (resul
 	for _, request := range effects.Requests {
 		checkCtx := s.checkCtx
 		go func() {
-			err := s.performRequest(checkCtx, request)
+			err := s.performRequest(checkCtx, &request)
 			s.update(func(now time.Time) { s.tracker.FinishRequest(now, request, err) })
 		}()
 	}
@@ -125,10 +125,13 @@ func (s *statusChecker) isExpired() bool { return s.validity.Load().IsExpired(ti
 
 // awaitRecent returns nil once the status has been checked within the last epoch. The caller has just received a response.
 func (s *statusChecker) awaitRecent(ctx context.Context) error {
-	if !s.validity.Load().IsRenewalDue(time.Now()) || s.runEvent(s.renew).wait(ctx) == nil {
+	if !s.validity.Load().IsRenewalDue(time.Now()) {
 		return nil
 	}
-	if ctx.Err() != nil {
+	switch err := s.runEvent(s.renew).wait(ctx); {
+	case err == nil, errors.Is(err, status.ErrRefused):
+		return err
+	case ctx.Err() != nil:
 		return routing.NewUnavailableError(ctx, nil)
 	}
 	return s.network.ctx.Err()
@@ -160,7 +163,7 @@ func (s *statusChecker) checkAfterFailure(ctx context.Context) { _ = s.startAfte
 // discardResult makes the next start check again.
 func (s *statusChecker) discardResult() { s.update(func(time.Time) { s.tracker.DiscardResult() }) }
 
-func (s *statusChecker) performRequest(checkCtx context.Context, request status.Request) error {
+func (s *statusChecker) performRequest(checkCtx context.Context, request *status.Request) error {
 	n, affinity := s.network, s.affinity.Load()
 	parent, supersede := context.WithCancelCause(n.ctx)
 	defer supersede(nil)
@@ -194,39 +197,44 @@ func (s *statusChecker) performRequest(checkCtx context.Context, request status.
 	return err
 }
 
-// queryValidators adopts the latest status that any validator proves, but fails unless more than a third answer, because faulty ones could all show an old one.
+// queryValidators adopts the latest status that any validator proves, but fails if too few answer, because those could all show an old one.
 func (s *statusChecker) queryValidators(ctx context.Context) error {
 	n := s.network
 	validators, err := n.getNodes(n.genesis.Validators)
 	if err != nil {
 		return err
 	}
-	witnessCount := n.genesis.GetValidatorWitnessCount()
+	var refusingValidators sync.Map
 	// The order changes with each epoch, so that a faulty or lagging validator does not stay the first.
 	seed := s.validatorSeed + uint32(time.Since(s.createdAt)/n.genesis.Ledger.EpochDuration())
 	statuses, err := routing.Call[*protocol.LogStatus]{
-		Nodes: routing.OrderNodes(validators, seed), NeededCount: witnessCount, RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
+		Nodes: routing.OrderNodes(validators, seed), NeededCount: n.genesis.GetValidatorQuorum(), RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
 			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
+				if protocol.HasCode(err, protocol.CodeOverloaded) {
+					refusingValidators.Store(validator, nil)
+				}
 				return nil, err
 			}
+			refusingValidators.Delete(validator)
 			if err := proof.Verify(n.genesis, n.options.SignatureCache); err != nil {
 				return nil, routing.MarkFinal(err)
 			}
 			return &proof.Status, nil
 		},
 	}.Run(ctx)
-	if len(statuses) > 0 {
+	refusalCount := 0
+	for range refusingValidators.Range {
+		refusalCount++
+	}
+	if err = status.CheckProofCount(n.genesis, len(statuses), refusalCount, err); len(statuses) > 0 {
 		latest := slices.MaxFunc(statuses, (*protocol.LogStatus).Compare)
-		if _, err := n.adoptStatus(session.NewLogFacts(latest, len(statuses) >= witnessCount), latest.Configurations); err != nil {
+		if _, err := n.adoptStatus(session.NewLogFacts(latest, err == nil), latest.Configurations); err != nil {
 			return err
 		}
 	}
-	if err != nil {
-		return fmt.Errorf("%d validators proved the log's status; expected %d: %w", len(statuses), witnessCount, err)
-	}
-	return nil
+	return err
 }
 
 func (c *Client) queryStatus() {

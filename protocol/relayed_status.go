@@ -47,7 +47,7 @@ type FreshStatus struct {
 	Path   BatchPath
 	Status LogStatus
 	// Signatures has exactly Genesis.GetValidatorWitnessCount entries, in ascending validator order.
-	Signatures []ValidatorSignature
+	Signatures []StatusSignature
 }
 
 // Code implements wire.Message.
@@ -57,16 +57,57 @@ func (f *FreshStatus) Code(c *wire.Codec) {
 	wire.List(c, &f.Signatures, MaxValidators)
 }
 
+// StatusSignature is one validator's signature on a FreshStatement.
+type StatusSignature struct {
+	ValidatorSignature
+	// LagSlots is the age of the validator's final block beyond the confirmation depth. The status lacks what became final in that time.
+	LagSlots uint64
+}
+
+// Code implements wire.Message.
+func (s *StatusSignature) Code(c *wire.Codec) {
+	s.ValidatorSignature.Code(c)
+	c.Uint(&s.LagSlots)
+}
+
+// GetMaxStatusLag returns the exclusive bound of StatusSignature.LagSlots. It leaves a status a quarter of an epoch of validity.
+func (p *LedgerParameters) GetMaxStatusLag() uint64 {
+	return min(p.ConfirmationDepth+p.EpochBlocks/2, p.EpochBlocks*3/4)
+}
+
 // FreshStatement returns the bytes that a validator signs if s is its final status when it receives challengeRoot.
-func (s *LogStatus) FreshStatement(ledgerID, challengeRoot Hash) []byte {
-	return Statement("fresh-log-status", &ledgerID, &challengeRoot, s)
+func (s *LogStatus) FreshStatement(ledgerID, challengeRoot Hash, lagSlots uint64) []byte {
+	return Statement("fresh-log-status", &ledgerID, &challengeRoot, s, Uint(lagSlots))
+}
+
+// GetLagSlots returns the largest LagSlots, which is at least that of an honest signer.
+func (f *FreshStatus) GetLagSlots() (lagSlots uint64) {
+	for _, signed := range f.Signatures {
+		lagSlots = max(lagSlots, signed.LagSlots)
+	}
+	return lagSlots
+}
+
+// VerifyStatusSignature checks one signature on status for challengeRoot. cache may be nil.
+func (g *Genesis) VerifyStatusSignature(cache *SignatureCache, ledgerID, challengeRoot Hash, status *LogStatus, signed StatusSignature) error {
+	if maxLag := g.Ledger.GetMaxStatusLag(); signed.LagSlots >= maxLag {
+		return fmt.Errorf("validator %d lags by %d slots; expected fewer than %d", signed.Validator, signed.LagSlots, maxLag)
+	}
+	return g.VerifyValidatorSignatures(cache, status.FreshStatement(ledgerID, challengeRoot, signed.LagSlots), []ValidatorSignature{signed.ValidatorSignature}, 1)
 }
 
 // Verify checks that f answers request on the ledger of genesis, whose ID is ledgerID. cache may be nil.
 func (f *FreshStatus) Verify(genesis *Genesis, ledgerID Hash, request StatusRequest, cache *SignatureCache) error {
-	statement := f.Status.FreshStatement(ledgerID, f.Path.ComputeRoot(request.Challenge))
-	if err := genesis.VerifyValidatorSignatures(cache, statement, f.Signatures, genesis.GetValidatorWitnessCount()); err != nil {
-		return fmt.Errorf("relayed log status: %w", err)
+	if len(f.Signatures) != genesis.GetValidatorWitnessCount() {
+		return fmt.Errorf("relayed log status: %d validators have signed; expected %d", len(f.Signatures), genesis.GetValidatorWitnessCount())
+	}
+	challengeRoot := f.Path.ComputeRoot(request.Challenge)
+	for index, signed := range f.Signatures {
+		if index > 0 && signed.Validator <= f.Signatures[index-1].Validator {
+			return fmt.Errorf("relayed log status: signature %d names validator %d; expected ascending indexes", index, signed.Validator)
+		} else if err := genesis.VerifyStatusSignature(cache, ledgerID, challengeRoot, &f.Status, signed); err != nil {
+			return fmt.Errorf("relayed log status: %w", err)
+		}
 	}
 	return nil
 }

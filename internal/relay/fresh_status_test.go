@@ -42,7 +42,7 @@ func startStatusRelays(t *testing.T, genesis *protocol.Genesis, injected fault, 
 			handleWithFault(server, api.RouteSignStatus, ownFault, func(request *protocol.StatusRequest) (wire.Message, []*protocol.Signature) {
 				signatureCount.Add(1)
 				signed := answer
-				signed.Signature = protocoltest.NewKey(fmt.Sprint("validator", index)).Sign(signed.Status.FreshStatement(genesis.ID(), request.Challenge))
+				signed.Signature = protocoltest.NewKey(fmt.Sprint("validator", index)).Sign(signed.Status.FreshStatement(genesis.ID(), request.Challenge, 0))
 				return &signed, []*protocol.Signature{&signed.Signature}
 			})
 		})

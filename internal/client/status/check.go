@@ -2,6 +2,7 @@ package status
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -25,7 +26,10 @@ const (
 // ErrNotSigned is a relay's answer that too few validators have signed for it.
 var ErrNotSigned = errors.New("too few validators signed the log's status for the relay")
 
-var errExpired = errors.New("the relayed status answers a nonce that is over an epoch old")
+// ErrRefused says that the validators run, but are too overloaded to prove the status. Anyone can cause that, so it is no outage of the ledger.
+var ErrRefused = errors.New("the validators are overloaded")
+
+var errExpired = errors.New("the relayed status is over an epoch old")
 
 // Source is the receiver of a Request.
 type Source uint8
@@ -35,7 +39,7 @@ const (
 	// SourceProvider is the edge or server to which the client is connected.
 	SourceProvider Source = iota
 	SourceAggregator
-	// SourceValidators asks more than a third of them on protocol.RouteLogStatus, and takes the latest status.
+	// SourceValidators asks a quorum of them on protocol.RouteLogStatus, and takes the latest status. CheckProofCount gives the result.
 	SourceValidators
 )
 
@@ -48,6 +52,8 @@ type Check struct {
 	request protocol.StatusRequest
 	// resultTime is when the check failed, or else when it chose its nonce, because a relay can hold back a response.
 	resultTime time.Time
+	// lag is by how much the status was outdated at resultTime, at most.
+	lag time.Duration
 	// The next source is asked hedgeAge after hedgeStart.
 	hedgeStart time.Time
 	hedgeAge   time.Duration
@@ -69,9 +75,11 @@ type Request struct {
 	Timeout time.Duration
 
 	number int
+	// lagSlots is that of the verified response.
+	lagSlots uint64
 }
 
-// VerifyResponse returns the status in a relay's response. cache may be nil.
+// VerifyResponse returns the status in a relay's response, and records its lag in r. cache may be nil.
 func (r *Request) VerifyResponse(genesis *protocol.Genesis, ledgerID protocol.Hash, response *protocol.StatusResponse, cache *protocol.SignatureCache) (*protocol.LogStatus, error) {
 	if response.Fresh == nil {
 		return nil, ErrNotSigned
@@ -79,7 +87,23 @@ func (r *Request) VerifyResponse(genesis *protocol.Genesis, ledgerID protocol.Ha
 	if err := response.Fresh.Verify(genesis, ledgerID, r.Body, cache); err != nil {
 		return nil, err
 	}
+	r.lagSlots = response.Fresh.GetLagSlots()
 	return &response.Fresh.Status, nil
+}
+
+// CheckProofCount returns the result of a request to the validators, of which proofCount have proven a status, and refusalCount
+// others have answered that they are overloaded. cause is the error that ended the request.
+// A proof has no age, so fewer than a quorum may be those of the faulty validators and a partitioned one. They suffice only in an outage.
+func CheckProofCount(genesis *protocol.Genesis, proofCount, refusalCount int, cause error) error {
+	switch witnessCount := genesis.GetValidatorWitnessCount(); {
+	case proofCount >= genesis.GetValidatorQuorum():
+		return nil
+	case refusalCount > 0 && proofCount+refusalCount >= witnessCount:
+		return fmt.Errorf("%w: %d proved the log's status, and %d refused: %w", ErrRefused, proofCount, refusalCount, cause)
+	case proofCount < witnessCount:
+		return fmt.Errorf("%d validators proved the log's status; expected %d: %w", proofCount, witnessCount, cause)
+	}
+	return nil
 }
 
 func (t *Tracker) startCheck(now time.Time) *Check {
@@ -163,15 +187,16 @@ func (t *Tracker) FinishRequest(now time.Time, request Request, err error) {
 		return
 	}
 	check.pendingCount--
+	lag := time.Duration(request.lagSlots) * t.Ledger.BlockInterval()
 	// Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
-	if err == nil && request.Source != SourceValidators && GetAge(now, check.resultTime) >= t.Ledger.EpochDuration() {
+	if err == nil && request.Source != SourceValidators && GetAge(now, check.resultTime) >= t.Ledger.EpochDuration()-lag {
 		err = errExpired
 	}
 	if request.Source == SourceAggregator && errors.Is(err, ErrNotSigned) {
 		t.outageReportedAt = now
 	}
 	if err == nil || request.Source == SourceValidators || !check.isAwaited {
-		check.Err = err
+		check.Err, check.lag = err, lag
 	}
 	switch {
 	case err == nil || (check.hasAskedValidators && check.pendingCount == 0):

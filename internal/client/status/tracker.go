@@ -4,6 +4,7 @@
 package status
 
 import (
+	"errors"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -30,7 +31,7 @@ type Config struct {
 }
 
 // Validity says until when a client may count aggregators' signatures. Replaced aggregators may all be faulty, and only
-// the validators can show a replacement. A handover lasts longer than an epoch, so a check is valid for one. The zero value has expired.
+// the validators can show a replacement. They are assumed to stay honest for one epoch, so a status is valid until it is that old. The zero value has expired.
 type Validity struct {
 	checkedAt             time.Time
 	renewalAge, expiryAge time.Duration
@@ -93,7 +94,7 @@ func (t *Tracker) Start(now time.Time) *Check {
 }
 
 // Renew is for a caller that has just received a response, and so is not offline. It returns the check for which
-// that caller must wait, or nil. A check that fails counts, because calls must go on through an outage of the ledger.
+// that caller must wait, or nil. A check that fails counts, because calls must go on through an outage of the ledger, unless it has ErrRefused.
 func (t *Tracker) Renew(now time.Time) *Check {
 	if !t.Validity.IsRenewalDue(now) {
 		return nil
@@ -101,7 +102,8 @@ func (t *Tracker) Renew(now time.Time) *Check {
 	check := t.awaitCheck(now, backgroundHedgeDelay)
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)
-	} else if t.Validity.IsExpired(now) {
+	}
+	if t.Validity.IsExpired(now) {
 		return t.Start(now)
 	}
 	return nil
@@ -136,8 +138,8 @@ func (t *Tracker) findReusable(now time.Time) *Check {
 func (t *Tracker) updateValidity(now time.Time, check *Check) {
 	epochDuration := t.Ledger.EpochDuration()
 	if check.Err == nil {
-		t.Validity = Validity{check.resultTime, epochDuration / renewalDivisor, epochDuration}
-	} else if check.countsIfFailed {
+		t.Validity = Validity{check.resultTime, (epochDuration - check.lag) / renewalDivisor, epochDuration - check.lag}
+	} else if check.countsIfFailed && !errors.Is(check.Err, ErrRefused) {
 		t.Validity = Validity{now, epochDuration / failedRenewalDivisor, epochDuration}
 	}
 }

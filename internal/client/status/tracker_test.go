@@ -174,7 +174,9 @@ func TestResponseServesOnlyItsRequestAndStatus(t *testing.T) {
 			*r = *protocoltest.SignFreshStatus(genesis, convicted, protocol.NewStatusRequest(protocol.Hash{2}))
 		},
 		"signatures of a status proof": func(r *protocol.StatusResponse) {
-			r.Fresh.Signatures = protocoltest.ProveLogStatus(genesis, convicted).Signatures
+			for index, signed := range protocoltest.ProveLogStatus(genesis, convicted).Signatures {
+				r.Fresh.Signatures[index].ValidatorSignature = signed
+			}
 		},
 		"hidden conviction": func(r *protocol.StatusResponse) { r.Fresh.Status.Convicted = false },
 		"too few signers":   func(r *protocol.StatusResponse) { r.Fresh.Signatures = r.Fresh.Signatures[1:] },
@@ -204,4 +206,41 @@ func TestStatusFromBeforeASleepReleasesNoCall(t *testing.T) {
 	}
 	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), nil)
 	h.expect("the validators' status releases the call", check.IsFinished && check.Err == nil)
+}
+
+func TestLaggingStatusIsValidUntilItIsAnEpochOld(t *testing.T) {
+	h, genesis := newHarness(t), protocoltest.NewGenesis(1)
+	h.Ledger = &genesis.Ledger
+	h.Prefetch(h.now)
+	request, maxLag := h.expectRequest(SourceProvider, 0), h.Ledger.GetMaxStatusLag()
+	signStatus := func(lagSlots uint64) *protocol.StatusResponse {
+		return protocoltest.SignLaggingStatus(genesis, protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}, request.Body, lagSlots)
+	}
+	_, err := request.VerifyResponse(genesis, genesis.ID(), signStatus(maxLag), nil)
+	h.expect("an error for the maximum lag", err != nil)
+	response := signStatus(0)
+	response.Fresh.Signatures[1] = signStatus(maxLag - 1).Fresh.Signatures[1] // The other signers are faulty.
+	_, err = request.VerifyResponse(genesis, genesis.ID(), response, nil)
+	h.FinishRequest(h.now, request, err)
+	expiry := h.now.Add(time.Duration(h.Ledger.EpochBlocks-maxLag+1) * h.Ledger.BlockInterval())
+	h.expect("validity for an epoch minus the lag", !h.Validity.IsExpired(expiry.Add(-1)) && h.Validity.IsExpired(expiry))
+	response.Fresh.Signatures[1].LagSlots = 0
+	_, err = request.VerifyResponse(genesis, genesis.ID(), response, nil)
+	h.expect("an error for an edited lag", err != nil)
+}
+
+func TestOnlyAnOutageExcusesAMissingQuorumOfProofs(t *testing.T) {
+	genesis := &protocol.Genesis{Validators: make([]protocol.Endpoint, 7)}
+	for counts, expected := range map[[2]int]string{
+		{5, 2}: "checked", {3, 0}: "checked", {2, 0}: "outage", {0, 2}: "outage", {1, 1}: "outage", {0, 3}: "refused", {2, 1}: "refused", {4, 3}: "refused",
+	} {
+		h, err := newHarness(t), CheckProofCount(genesis, counts[0], counts[1], errRefused)
+		check := h.Renew(h.now)
+		h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), ErrNotSigned)
+		h.FinishRequest(h.now, h.expectRequest(SourceAggregator, 0), ErrNotSigned)
+		h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), err)
+		if (err == nil) != (expected == "checked") || h.Validity.IsExpired(h.now) != (expected == "refused") || (h.Renew(h.now) == check) != (expected == "refused") {
+			t.Errorf("%d proofs and %d refusals give error %v and validity %+v; expected %s", counts[0], counts[1], err, h.Validity, expected)
+		}
+	}
 }

@@ -15,13 +15,20 @@ const RouteSignStatus = "/v1/ledger/sign-status"
 // SignedStatus is one validator's signature on the FreshStatement of its final status.
 type SignedStatus struct {
 	Status    protocol.LogStatus
+	LagSlots  uint64
 	Signature protocol.Signature
 }
 
 // Code implements wire.Message.
 func (s *SignedStatus) Code(c *wire.Codec) {
 	s.Status.Code(c)
+	c.Uint(&s.LagSlots)
 	s.Signature.Code(c)
+}
+
+// GetSignature returns the signature as that of the validator at index validator.
+func (s *SignedStatus) GetSignature(validator int) protocol.StatusSignature {
+	return protocol.StatusSignature{ValidatorSignature: protocol.ValidatorSignature{Validator: uint64(validator), Signature: s.Signature}, LagSlots: s.LagSlots}
 }
 
 // StatusCollector combines the validators' answers to one request.
@@ -32,29 +39,29 @@ type StatusCollector struct {
 	// Cache may be nil.
 	Cache *protocol.SignatureCache
 
-	signaturesByStatement map[string][]protocol.ValidatorSignature
+	signaturesByStatus map[string][]protocol.StatusSignature
 }
 
 // AddAnswer takes an answer of the validator at index validator. It returns a
 // result once more than a third of the validators have signed the same status, and nil before.
 func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*protocol.FreshStatus, error) {
-	statement := answer.Status.FreshStatement(c.LedgerID, c.Request.Challenge)
-	if !c.Cache.Verify(c.Genesis.Validators[validator].PublicKey, statement, answer.Signature) {
-		return nil, fmt.Errorf("the signature of validator %d on the log status is invalid", validator)
+	signed, status := answer.GetSignature(validator), string(wire.Encode(&answer.Status))
+	if err := c.Genesis.VerifyStatusSignature(c.Cache, c.LedgerID, c.Request.Challenge, &answer.Status, signed); err != nil {
+		return nil, fmt.Errorf("log status: %w", err)
 	}
-	if c.signaturesByStatement == nil {
-		c.signaturesByStatement = map[string][]protocol.ValidatorSignature{}
+	if c.signaturesByStatus == nil {
+		c.signaturesByStatus = map[string][]protocol.StatusSignature{}
 	}
-	signatures := c.signaturesByStatement[string(statement)]
-	if slices.ContainsFunc(signatures, func(known protocol.ValidatorSignature) bool { return known.Validator == uint64(validator) }) {
+	signatures := c.signaturesByStatus[status]
+	if slices.ContainsFunc(signatures, func(known protocol.StatusSignature) bool { return known.Validator == uint64(validator) }) {
 		return nil, nil
 	}
-	signatures = append(signatures, protocol.ValidatorSignature{Validator: uint64(validator), Signature: answer.Signature})
-	c.signaturesByStatement[string(statement)] = signatures
+	signatures = append(signatures, signed)
+	c.signaturesByStatus[status] = signatures
 	if len(signatures) != c.Genesis.GetValidatorWitnessCount() {
 		return nil, nil
 	}
-	sorted := slices.SortedFunc(slices.Values(signatures), func(first, second protocol.ValidatorSignature) int {
+	sorted := slices.SortedFunc(slices.Values(signatures), func(first, second protocol.StatusSignature) int {
 		return cmp.Compare(first.Validator, second.Validator)
 	})
 	return &protocol.FreshStatus{Status: answer.Status, Signatures: sorted}, nil

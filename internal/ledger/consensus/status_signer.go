@@ -10,14 +10,9 @@ type StatusSigner struct {
 	key      *protocol.PrivateKey
 	ledgerID protocol.Hash
 	status   *protocol.LogStatus
-	// expirySlot is a slot of the validator's own clock.
-	expirySlot uint64
-}
-
-// GetMaxFinalAge returns the number of slots after that of its final block in which a validator signs that block's status.
-// A relay chooses the signers, so without this bound one partitioned validator and the faulty ones would renew an old status forever.
-func GetMaxFinalAge(ledger *protocol.LedgerParameters) uint64 {
-	return 2*ledger.ConfirmationDepth + ledger.EpochBlocks/2
+	// expirySlot is a slot of the validator's own clock, in which its lag reaches maxLagSlots.
+	// A relay chooses the signers, so without the lag one partitioned validator and the faulty ones would renew an old status forever.
+	expirySlot, maxLagSlots uint64
 }
 
 // GetStatusSigner returns the signer of the status after the final block.
@@ -25,8 +20,9 @@ func (c *Core) GetStatusSigner() StatusSigner {
 	if c.err != nil || c.recovery.isActive {
 		return StatusSigner{}
 	}
-	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+GetMaxFinalAge(&c.genesis.Ledger), c.slot)
-	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots}
+	maxLagSlots := c.genesis.Ledger.GetMaxStatusLag()
+	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+c.genesis.Ledger.ConfirmationDepth+maxLagSlots, c.slot)
+	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots}
 }
 
 // SignStatus answers api.RouteSignStatus while the validator's clock shows clockSlot.
@@ -34,5 +30,6 @@ func (s *StatusSigner) SignStatus(clockSlot uint64, request protocol.StatusReque
 	if s.status == nil || clockSlot >= s.expirySlot {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "this validator is catching up, or has no recent final block")
 	}
-	return &api.SignedStatus{Status: *s.status, Signature: s.key.Sign(s.status.FreshStatement(s.ledgerID, request.Challenge))}, nil
+	lagSlots := subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)
+	return &api.SignedStatus{Status: *s.status, LagSlots: lagSlots, Signature: s.key.Sign(s.status.FreshStatement(s.ledgerID, request.Challenge, lagSlots))}, nil
 }

@@ -10,9 +10,11 @@ func TestOnlyAValidatorWithARecentFinalBlockSignsItsStatus(t *testing.T) {
 	c := newRunningCluster(t)
 	m, request := c.members[0], protocol.NewStatusRequest(protocol.Hash{1})
 	signer := m.core.GetStatusSigner()
-	expirySlot := m.core.tree.final.Header.Slot + 2*c.genesis.Ledger.ConfirmationDepth + c.genesis.Ledger.EpochBlocks/2
+	ledger := c.genesis.Ledger
+	dueSlot := m.core.tree.final.Header.Slot + ledger.ConfirmationDepth
+	expirySlot := dueSlot + min(ledger.ConfirmationDepth+ledger.EpochBlocks/2, ledger.EpochBlocks*3/4)
 	signed, err := signer.SignStatus(expirySlot-1, request)
-	if err != nil || !c.genesis.Validators[0].PublicKey.Verify(signed.Status.FreshStatement(c.genesis.ID(), request.Challenge), signed.Signature) {
+	if err != nil || !c.genesis.Validators[0].PublicKey.Verify(signed.Status.FreshStatement(c.genesis.ID(), request.Challenge, expirySlot-1-dueSlot), signed.Signature) {
 		t.Fatalf("before slot %d, the answer is %+v, with error %v", expirySlot, signed, err)
 	}
 	if _, err := signer.SignStatus(expirySlot, request); !protocol.HasCode(err, protocol.CodeUnavailable) {

@@ -38,7 +38,7 @@ func (d *statusDriver) update(event func(now time.Time)) {
 		w.scheduleOn(c.process, uint64(effects.TickAfter.Milliseconds())+1, func() { d.update(d.tracker.Tick) })
 	}
 	for _, request := range effects.Requests {
-		d.performRequest(request, func(err error) { d.update(func(now time.Time) { d.tracker.FinishRequest(now, request, err) }) })
+		d.performRequest(&request, func(err error) { d.update(func(now time.Time) { d.tracker.FinishRequest(now, request, err) }) })
 	}
 	if effects.Finished != nil {
 		waiters := d.waiters
@@ -63,7 +63,7 @@ func (d *statusDriver) await(start func(now time.Time) *status.Check, finish fun
 	}
 }
 
-func (d *statusDriver) performRequest(request status.Request, finish func(error)) {
+func (d *statusDriver) performRequest(request *status.Request, finish func(error)) {
 	c, w := d.client, d.client.world
 	if request.Source == status.SourceValidators {
 		if !d.hasAskedAggregator {
@@ -90,31 +90,28 @@ func (d *statusDriver) performRequest(request status.Request, finish func(error)
 		}
 		proven, err := request.VerifyResponse(w.genesis, w.ledgerID, response, signatureCache)
 		if err == nil {
-			w.checkRelayedStatus(c, proven, sentSlot)
+			w.checkRelayedStatus(c, proven, sentSlot, response.Fresh.GetLagSlots())
 			c.adoptStatus(proven, true)
 		}
 		finish(err)
 	}
 	if isReachable {
-		callAndHold(w, c.process, relay, func(respond func(*protocol.StatusResponse)) { w.relayStatus(relay, isFaulty, request, respond) }, end)
+		callAndHold(w, c.process, relay, func(respond func(*protocol.StatusResponse)) { w.relayStatus(relay, isFaulty, *request, respond) }, end)
 	}
 	w.scheduleOn(c.process, uint64(request.Timeout.Milliseconds()), func() { end(nil) })
 }
 
-func (d *statusDriver) queryValidators(request status.Request, finish func(error)) {
+func (d *statusDriver) queryValidators(request *status.Request, finish func(error)) {
 	c, w := d.client, d.client.world
-	witnessCount := w.genesis.GetValidatorWitnessCount()
+	quorum := w.genesis.GetValidatorQuorum()
 	w.countEvent("status from the validators")
 	collection[*protocol.LogStatus]{
-		nodeCount: w.plan.validatorCount, firstCount: witnessCount, timeoutMillis: uint64(request.Timeout.Milliseconds()), isComplete: hasCount[*protocol.LogStatus](witnessCount),
+		nodeCount: w.plan.validatorCount, firstCount: quorum, timeoutMillis: uint64(request.Timeout.Milliseconds()), isComplete: hasCount[*protocol.LogStatus](quorum),
 		ask: func(index int, receive func(*protocol.LogStatus)) {
 			call(w, c.process, w.validators[index].process, w.validators[index].getLogStatus, receive)
 		},
 	}.run(w, c.process, func(statuses []*protocol.LogStatus) {
-		var err error
-		if len(statuses) < witnessCount {
-			err = errRequestTimeout
-		}
+		err := status.CheckProofCount(w.genesis, len(statuses), 0, errRequestTimeout)
 		if len(statuses) > 0 {
 			c.adoptStatus(slices.MaxFunc(statuses, (*protocol.LogStatus).Compare), err == nil)
 		}
@@ -130,11 +127,11 @@ func (c *client) adoptStatus(proven *protocol.LogStatus, isChecked bool) {
 	c.mergeStatus(session.NewLogFacts(proven, isChecked), proven.Configurations)
 }
 
-// checkRelayedStatus checks that accepted has every verdict, conviction and retirement of the blocks that were old in sentSlot.
-func (w *world) checkRelayedStatus(c *client, accepted *protocol.LogStatus, sentSlot uint64) {
+// checkRelayedStatus checks that accepted has every verdict, conviction and retirement of the blocks that were final lagSlots before sentSlot.
+func (w *world) checkRelayedStatus(c *client, accepted *protocol.LogStatus, sentSlot, lagSlots uint64) {
 	w.countEvent("relayed status")
 	// The bound is stated here, not imported, so that the check notices a change to the production value.
-	maxAge := 2*w.plan.confirmationDepth + epochBlocks/2
+	maxAge := w.plan.confirmationDepth + min(lagSlots, w.plan.confirmationDepth+epochBlocks/2)
 	for _, block := range slices.Backward(w.observer.finalChain) {
 		if block.header.Slot+maxAge > sentSlot {
 			continue

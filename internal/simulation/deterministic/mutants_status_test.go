@@ -1,10 +1,14 @@
 package deterministic
 
 var statusMutants = map[string]mutant{
-	"status_ignores_the_nonce": {Suspension, []patch{{"protocol/relayed_status.go", "&ledgerID, &challengeRoot, s)", "&ledgerID, s)"}}},
+	"status_ignores_the_nonce": {Suspension, []patch{{"protocol/relayed_status.go", "&ledgerID, &challengeRoot, s,", "&ledgerID, s,"}}},
 	"status_needs_f_signers": {Suspension, []patch{
-		{"protocol/relayed_status.go", "f.Signatures, genesis.GetValidatorWitnessCount())", "f.Signatures, min(max(len(f.Signatures), 1), genesis.GetValidatorWitnessCount()))"},
+		{"protocol/relayed_status.go", "len(f.Signatures) != genesis.GetValidatorWitnessCount()", "len(f.Signatures) == 0"},
 	}},
-	"partitioned_validator_signs_its_status": {Suspension, []patch{{"internal/ledger/consensus/status_signer.go", " || clockSlot >= s.expirySlot", ""}}},
-	"status_skips_the_aggregators":           {Rule, []patch{{"internal/client/status/check.go", "check.askedMemberCount < t.GetMemberCount()", "false"}}},
+	"partitioned_validator_signs_its_status": {Suspension, []patch{
+		{"internal/ledger/consensus/status_signer.go", " || clockSlot >= s.expirySlot", ""},
+		{"internal/ledger/consensus/status_signer.go", "s.expirySlot-clockSlot", "max(subtractSaturating(s.expirySlot, clockSlot), 1)"},
+	}},
+	"status_hides_its_lag":         {Suspension, []patch{{"internal/ledger/consensus/status_signer.go", "subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)", "uint64(0)"}}},
+	"status_skips_the_aggregators": {Rule, []patch{{"internal/client/status/check.go", "check.askedMemberCount < t.GetMemberCount()", "false"}}},
 }

@@ -49,7 +49,7 @@ func (w *world) relayStatusFaultily(relay *process, request status.Request, resp
 	case "forged":
 		forged := &protocol.FreshStatus{Status: first}
 		for index := range w.plan.faultyValidatorCount {
-			forged.Signatures = append(forged.Signatures, protocol.ValidatorSignature{Validator: uint64(index), Signature: w.forgeStatus(index, &forged.Status, request.Body).Signature})
+			forged.Signatures = append(forged.Signatures, w.forgeStatus(index, &forged.Status, request.Body).GetSignature(index))
 		}
 		respond(&protocol.StatusResponse{Fresh: forged})
 	default:
@@ -84,7 +84,7 @@ func (w *world) newStatusCollector(request protocol.StatusRequest) *api.StatusCo
 }
 
 func (w *world) forgeStatus(validatorIndex int, forged *protocol.LogStatus, request protocol.StatusRequest) *api.SignedStatus {
-	return &api.SignedStatus{Status: *forged, Signature: validatorKeys[validatorIndex].Sign(forged.FreshStatement(w.ledgerID, request.Challenge))}
+	return &api.SignedStatus{Status: *forged, Signature: validatorKeys[validatorIndex].Sign(forged.FreshStatement(w.ledgerID, request.Challenge, 0))}
 }
 
 // signStatus answers api.RouteSignStatus. A faulty validator keeps to the first status that it had.

@@ -47,7 +47,15 @@ func ProveLogStatus(genesis *protocol.Genesis, status protocol.LogStatus) *proto
 
 // SignFreshStatus returns a relay's answer to a batch that has only request, signed by the validators of NewGenesis.
 func SignFreshStatus(genesis *protocol.Genesis, status protocol.LogStatus, request protocol.StatusRequest) *protocol.StatusResponse {
-	signatures := signAsValidators(status.FreshStatement(genesis.ID(), request.Challenge), genesis.GetValidatorWitnessCount())
+	return SignLaggingStatus(genesis, status, request, 0)
+}
+
+// SignLaggingStatus is SignFreshStatus by validators that lag by lagSlots.
+func SignLaggingStatus(genesis *protocol.Genesis, status protocol.LogStatus, request protocol.StatusRequest, lagSlots uint64) *protocol.StatusResponse {
+	var signatures []protocol.StatusSignature
+	for _, signed := range signAsValidators(status.FreshStatement(genesis.ID(), request.Challenge, lagSlots), genesis.GetValidatorWitnessCount()) {
+		signatures = append(signatures, protocol.StatusSignature{ValidatorSignature: signed, LagSlots: lagSlots})
+	}
 	return &protocol.StatusResponse{Fresh: &protocol.FreshStatus{Status: status, Signatures: signatures}}
 }
 

@@ -6,6 +6,7 @@ import { Scope } from "../src/concurrency/scope.js";
 import { MemoryStore, type TransportRequest } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode, type Infer } from "../src/protocol/codec.js";
+import { getWitnessCount } from "../src/protocol/genesis.js";
 import { LogStatusProof, StatusResponse } from "../src/protocol/status.js";
 import { failRequest, type Forward, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
@@ -17,7 +18,7 @@ after(() => devnet.stop());
 const EPOCH_MS = 30_000;
 
 /** Returns a checker whose sources answer with `answer`, and the name and time of each request. */
-function createChecker(answer: (name: string, scope: Scope) => Promise<void>) {
+function createChecker(answer: (name: string, scope: Scope) => Promise<void>, lagMs = 0) {
   const [requests, startedAt, scope] = [[] as string[], Date.now(), new Scope()];
   const ask = (name: string, parent: Scope) => (requests.push(`${name} ${Date.now() - startedAt}`), answer(name, parent));
   const provider = { url: "provider" };
@@ -28,7 +29,7 @@ function createChecker(answer: (name: string, scope: Scope) => Promise<void>) {
     extendTimeout: (timeoutMs) => timeoutMs,
     getProvider: () => ({ ...provider, publicKey: "" }),
     listAggregators: () => ["first", "second"].map((url) => ({ url, publicKey: "" })),
-    queryRelay: (parent, { url }) => ask(url, parent),
+    queryRelay: (parent, { url }) => ask(url, parent).then(() => lagMs),
     queryValidators: (parent) => ask("validators", parent),
   });
   return { checker, requests, scope, provider };
@@ -70,6 +71,33 @@ test("a delayed status expires an epoch after its nonce", (context) =>
     assert.equal(checker.isExpired, true);
   }));
 
+test("a lagging status expires when it is an epoch old", (context) =>
+  runInVirtualTime(context, async () => {
+    const { checker } = createChecker((_, parent) => parent.sleep(10), 20_000);
+    checker.prefetch();
+    await sleep(EPOCH_MS - 20_010);
+    assert.equal(checker.isExpired, false);
+    await sleep(10);
+    assert.equal(checker.isExpired, true);
+  }));
+
+test("overloaded validators are no outage of the ledger", async (context) => {
+  const { validators } = devnet.genesis;
+  const readKey = async (status: number, answeringCount: number) => {
+    const send = interceptRequests((request, forward) => (request.url.endsWith("/relay/status") ? failRequest() : forward()));
+    const transport: typeof send = (request) =>
+      validators.slice(answeringCount).some(({ url }) => request.url.startsWith(`${url}/`))
+        ? Promise.resolve({ status, body: [] })
+        : send(request);
+    return (await openTestClient(context, devnet, { transport, confirmation: "require" })).get("demo/key");
+  };
+  await Promise.all([
+    readKey(503, 0).then(({ confirmed }) => assert.ok(confirmed)),
+    assert.rejects(readKey(429, 0), /not confirmed.*overloaded/),
+    assert.rejects(readKey(429, getWitnessCount(devnet.genesis)), /not confirmed.*overloaded/),
+  ]);
+});
+
 test("a status from before the device slept releases no call", (context) =>
   runInVirtualTime(context, async () => {
     const { checker, requests, scope } = createChecker((_, parent) => parent.sleep(100));
@@ -106,6 +134,7 @@ test("a provider that cheats with the status hides no retirement, and sends no c
     unsigned: () => Promise.resolve(encode(StatusResponse, { fresh: undefined })),
     replayed: () => Promise.resolve(earlier),
     edited: editStatus(({ status }) => (status.retired = false)),
+    "edited lag": editStatus(({ signatures }) => getElement(signatures, 0).lagSlots++),
     "repeated signer": editStatus(({ signatures }) => (signatures[1] = getElement(signatures, 0))),
   };
   const openClient = (store: MemoryStore, relayStatus: (typeof tactics)[string], urls: string[] = []) => {

@@ -289,7 +289,7 @@ export class Confirmer {
       this.#removeUnusedReceipts();
     }
     if (!report.isConfirmed && !report.hasHonestMember(report.conflicting)) return;
-    await network.waitForRecentStatus(network.scope);
+    if (!(await isFulfilled(network.waitForRecentStatus(network.scope)))) return;
     if (!network.findTrustedConfiguration(cosigners.sequence)) return;
     if (report.isConfirmed) return this.confirmViews(view);
     state.setViolation(logId, `more than f aggregators report that its checkpoint of size ${view.size} conflicts with its log`);

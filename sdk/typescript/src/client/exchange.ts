@@ -26,6 +26,7 @@ import {
   recordRejection,
   type Session,
 } from "./session.js";
+import { REFUSED } from "./status-checker.js";
 import { SeenVersions } from "./versions.js";
 
 /** How long all servers may fail before the client looks for a new configuration. */
@@ -254,7 +255,12 @@ export class Exchanger {
           : network.isConfirmed(frontier, confirmation);
       if (!(await mayBeValid)) return false;
     }
-    await network.waitForRecentStatus(call.scope);
+    try {
+      await network.waitForRecentStatus(call.scope);
+    } catch (error) {
+      if (error === REFUSED) return false; // The view must still be stored and reported.
+      throw error;
+    }
     await network.resolveConfiguration(call.scope, confirmation.configurationSequence);
     return network.isConfirmed(frontier, confirmation);
   }

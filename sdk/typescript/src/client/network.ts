@@ -8,6 +8,7 @@ import { decode, hash, type Infer, list, optional, struct, trailing, uint, versi
 import { countReplacedMembers, Endpoint, type LogConfiguration } from "../protocol/configuration.js";
 import { type Confirmation, Cosigners } from "../protocol/confirmation.js";
 import { type FinalState, verifyFinalState } from "../protocol/contract.js";
+import { getValidatorQuorum } from "../protocol/finality.js";
 import { type Genesis, getWitnessCount } from "../protocol/genesis.js";
 import { Log } from "../protocol/log.js";
 import type { Frontier } from "../protocol/merkle.js";
@@ -23,7 +24,8 @@ import {
   verifyLogStatus,
 } from "../protocol/status.js";
 import { MAX_EDGES, type NodeCall, type Nodes, type Provider } from "../routing/nodes.js";
-import { NOT_SIGNED, StatusChecker } from "./status-checker.js";
+import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
+import { NOT_SIGNED, REFUSED, StatusChecker } from "./status-checker.js";
 
 /** Bounds one call to the validators. */
 const LEDGER_TIMEOUT_MS = 5000;
@@ -313,7 +315,7 @@ export class Network {
   /** Returns the results of enough validators to include a correct one. A validator whose response is invalid is not asked again. */
   callValidators<T>(
     parent: Scope,
-    call: Pick<NodeCall<T>, "route" | "request" | "parse" | "neededCount">,
+    call: Pick<NodeCall<T>, "route" | "request" | "parse" | "neededCount" | "isFinal">,
     timeoutMs = LEDGER_TIMEOUT_MS,
   ): Promise<T[]> {
     const { genesis, nodes } = this;
@@ -350,28 +352,43 @@ export class Network {
     return responses;
   }
 
-  async #fetchFreshStatus(scope: Scope, relay: Endpoint, nonce: Hex): Promise<void> {
+  async #fetchFreshStatus(scope: Scope, relay: Endpoint, nonce: Hex): Promise<number> {
     const { fresh } = decode(StatusResponse, await this.nodes.callNode(scope, relay, "/v1/relay/status", encodeStatusRequest(nonce)));
     if (!fresh) throw NOT_SIGNED;
-    this.#adoptStatus(await verifyFreshStatus(this.genesis, nonce, fresh));
+    const lagMs = await verifyFreshStatus(this.genesis, nonce, fresh);
+    this.#adoptStatus(fresh.status);
     this.#markChecked([getElement(fresh.status.configurations, -1).sequence]);
+    return lagMs;
   }
 
-  /** Adopts each proven status at once, but fails unless enough validators answer, because faulty ones could all show an old one. */
+  /**
+   * Adopts each proven status at once. A proof has no age, so fewer than a quorum may be those of the faulty
+   * validators and a partitioned one. More than a third suffice only if no other validator is overloaded.
+   */
   async #fetchStatusProofs(scope: Scope, timeoutMs: number): Promise<void> {
     let mismatch: Error | undefined;
-    const parse = async (response: Uint8Array) => {
+    const [sequences, refusingUrls] = [[] as number[], new Set<string>()];
+    const parse = async (response: Uint8Array, { url }: Endpoint) => {
+      refusingUrls.delete(url);
       try {
         const status = await verifyLogStatus(this.genesis, decode(LogStatusProof, response));
         this.#adoptStatus(status);
-        return getElement(status.configurations, -1).sequence;
+        sequences.push(getElement(status.configurations, -1).sequence);
       } catch (error) {
         if (error instanceof GenesisMismatchError) mismatch = error;
         throw error;
       }
     };
-    const sequences = await this.callValidators(scope, { route: "/v1/log-status", parse }, timeoutMs).catch((error: unknown) => {
-      throw mismatch && !this.#status && !this.isStatusChecked ? new TallyrodError("invalid", mismatch.message) : error;
+    const isFinal = (error: unknown, { url }: Endpoint) => {
+      if (getHttpStatus(error) === OVERLOADED_STATUS) refusingUrls.add(url);
+      return !hasCode(error, "unavailable");
+    };
+    const call = { route: "/v1/log-status", parse, isFinal, neededCount: getValidatorQuorum(this.genesis) };
+    await this.callValidators(scope, call, timeoutMs).catch((error: unknown) => {
+      if (mismatch && !this.#status && !this.isStatusChecked) throw new TallyrodError("invalid", mismatch.message);
+      const witnessCount = getWitnessCount(this.genesis);
+      if (refusingUrls.size > 0 && sequences.length + refusingUrls.size >= witnessCount) throw REFUSED;
+      if (sequences.length < witnessCount || scope.signal.aborted) throw error;
     });
     this.#markChecked(sequences);
   }

@@ -1,4 +1,5 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
+import { TallyrodError } from "../errors.js";
 import { generateRandomHex, type Hex } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
@@ -19,6 +20,9 @@ const FAILED_RENEWAL_FRACTION = 1 / 8;
 /** A relay's answer that too few validators have signed for it. */
 export const NOT_SIGNED = new Error("too few validators signed the log's status for the relay");
 
+/** The validators run, but are too overloaded to prove the status. Anyone can cause that, so it is no outage of the ledger. */
+export const REFUSED = new TallyrodError("unavailable", "the validators are too overloaded to prove the log's status");
+
 /** The requests of a check. Each adopts the status that it proves, or fails. */
 export interface StatusSources {
   /** Ends when the client has closed. */
@@ -31,7 +35,8 @@ export interface StatusSources {
   getProvider: () => Endpoint;
   /** Returns enough aggregators to include an honest one. */
   listAggregators: () => Endpoint[];
-  queryRelay: (scope: Scope, relay: Endpoint, nonce: Hex) => Promise<void>;
+  /** Returns the lag of the status in milliseconds. */
+  queryRelay: (scope: Scope, relay: Endpoint, nonce: Hex) => Promise<number>;
   queryValidators: (scope: Scope, timeoutMs: number) => Promise<void>;
 }
 
@@ -73,6 +78,8 @@ export class StatusChecker {
   #latest: Check | undefined;
   #checkedAt = -Infinity;
   #renewalFraction = 0;
+  /** An epoch, minus the lag of the status. */
+  #validityMs = 0;
   /** When an aggregator last answered that the validators do not sign. */
   #outageReportedAt = -Infinity;
 
@@ -80,7 +87,7 @@ export class StatusChecker {
 
   /** Whether {@link waitUntilRecent} would wait. */
   get isExpired(): boolean {
-    return getAgeMs(this.#checkedAt) >= this.sources.epochMs;
+    return getAgeMs(this.#checkedAt) >= this.#validityMs;
   }
 
   /** Asks the provider for the status that the caller's response will need. A slow provider sends no such check to the aggregators. */
@@ -100,14 +107,17 @@ export class StatusChecker {
   }
 
   /**
-   * Returns once the status has been checked within the last epoch, which is shorter than a handover: replaced aggregators may all be faulty.
-   * A check that fails counts, because calls must go on through an outage of the ledger. The caller has just received a response, so it is not offline.
+   * Returns once the status is less than an epoch old. After that time, replaced aggregators may all be faulty.
+   * A check that fails counts, because calls must go on through an outage of the ledger, unless it fails with {@link REFUSED}.
+   * The caller has just received a response, so it is not offline.
    */
   async waitUntilRecent(scope: Scope): Promise<void> {
-    if (getAgeMs(this.#checkedAt) < this.#renewalFraction * this.sources.epochMs) return;
-    const renewal = this.check(this.isExpired).catch(() => {
-      [this.#checkedAt, this.#renewalFraction] = [Date.now(), FAILED_RENEWAL_FRACTION];
+    if (getAgeMs(this.#checkedAt) < this.#renewalFraction * this.#validityMs) return;
+    const renewal = this.check(this.isExpired).catch((error: unknown) => {
+      if (error === REFUSED) throw REFUSED;
+      [this.#checkedAt, this.#renewalFraction, this.#validityMs] = [Date.now(), FAILED_RENEWAL_FRACTION, this.sources.epochMs];
     });
+    runDetached(renewal);
     if (this.isExpired) await scope.wait(renewal);
   }
 
@@ -119,10 +129,12 @@ export class StatusChecker {
 
   async #runCheck(scope: Scope, check: Check): Promise<void> {
     const { sources } = this;
+    let validityMs = sources.epochMs;
     const askRelay = async (relay: Endpoint) => {
-      await scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
+      const lagMs = await scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
       // Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
-      if (getAgeMs(check.resultAt) >= sources.epochMs) throw new Error("the status's nonce has expired");
+      if (getAgeMs(check.resultAt) >= sources.epochMs - lagMs) throw new Error("the relayed status is over an epoch old");
+      validityMs = sources.epochMs - lagMs;
     };
     const provider = sources.getProvider();
     const first = askRelay(provider);
@@ -167,6 +179,6 @@ export class StatusChecker {
         return proof;
       }
     }
-    [this.#checkedAt, this.#renewalFraction] = [check.resultAt, RENEWAL_FRACTION];
+    [this.#checkedAt, this.#renewalFraction, this.#validityMs] = [check.resultAt, RENEWAL_FRACTION, validityMs];
   }
 }

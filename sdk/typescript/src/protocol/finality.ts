@@ -46,7 +46,7 @@ export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Pr
   }
   const statement = buildStatement("vote", genesis.id, encode(uint, parent.height - 1), hashHeader(parent));
   try {
-    await verifyValidatorSignatures(genesis, statement, proof.signatures, getValidatorQuorum(genesis));
+    await verifyValidatorSignatures(genesis, () => statement, proof.signatures, getValidatorQuorum(genesis));
     return true;
   } catch (error) {
     if (genesis.ledger.finality !== "depth") throw error;
@@ -55,7 +55,8 @@ export async function verifyFinality(genesis: Genesis, proof: FinalityProof): Pr
   }
 }
 
-function getValidatorQuorum(genesis: Genesis): number {
+/** Returns the least count that is more than two thirds of the validators. */
+export function getValidatorQuorum(genesis: Genesis): number {
   return Math.floor((2 * genesis.validators.length) / 3) + 1;
 }
 
@@ -69,10 +70,10 @@ async function verifyValidatorSignature(
 }
 
 /** Requires exactly `expectedCount` signatures on `statement`, in ascending validator order. */
-export async function verifyValidatorSignatures(
+export async function verifyValidatorSignatures<T extends ValidatorSignature>(
   genesis: Genesis,
-  statement: Uint8Array,
-  signatures: ValidatorSignature[],
+  getStatement: (signed: T) => Uint8Array,
+  signatures: T[],
   expectedCount: number,
 ): Promise<void> {
   check(signatures.length === expectedCount, `${signatures.length} validators have signed; expected ${expectedCount}`);
@@ -80,7 +81,7 @@ export async function verifyValidatorSignatures(
     const isAscending = validator > (signatures[index - 1]?.validator ?? -1) && validator < genesis.validators.length;
     check(isAscending, `signature ${index} names validator ${validator}; expected ascending indexes below ${genesis.validators.length}`);
   }
-  await Promise.all(signatures.map((signed) => verifyValidatorSignature(genesis, statement, signed)));
+  await Promise.all(signatures.map((signed) => verifyValidatorSignature(genesis, getStatement(signed), signed)));
 }
 
 async function verifyDepth(genesis: Genesis, { descendants, signatures }: FinalityProof): Promise<void> {

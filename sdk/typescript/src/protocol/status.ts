@@ -1,6 +1,6 @@
-import { getElement } from "./check.js";
+import { check, getElement } from "./check.js";
 import type { Hex } from "./bytes.js";
-import { bool, encode, hash, type Infer, list, optional, refine, struct, uint, versioned } from "./codec.js";
+import { bool, encode, hash, type Infer, list, optional, refine, signature, struct, uint, versioned } from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
 import { ValidatorSignature, verifyValidatorSignatures } from "./finality.js";
 import { type Genesis, getWitnessCount, MAX_VALIDATORS } from "./genesis.js";
@@ -36,7 +36,7 @@ export async function verifyLogStatus(genesis: Genesis, { ledger, status, signat
   }
   await verifyValidatorSignatures(
     genesis,
-    buildStatement("log-status", ledger, encode(LogStatus, status)),
+    () => buildStatement("log-status", ledger, encode(LogStatus, status)),
     signatures,
     getWitnessCount(genesis),
   );
@@ -45,8 +45,11 @@ export async function verifyLogStatus(genesis: Genesis, { ledger, status, signat
 
 const StatusRequest = versioned(struct({ challenge: hash }));
 
+/** `lagSlots` is the age of the validator's final block beyond the confirmation depth. */
+const StatusSignature = struct({ validator: uint, signature, lagSlots: uint });
+
 /** Proves that `status` was final on more than a third of the validators after the challenge at the start of `path` was chosen. */
-const FreshStatus = struct({ path: BatchPath, status: LogStatus, signatures: list(ValidatorSignature, MAX_VALIDATORS) });
+const FreshStatus = struct({ path: BatchPath, status: LogStatus, signatures: list(StatusSignature, MAX_VALIDATORS) });
 
 /** The response of `/v1/relay/status`. `fresh` is absent if too few validators signed one status for the relay in time. */
 export const StatusResponse = versioned(struct({ fresh: optional(FreshStatus) }));
@@ -56,16 +59,21 @@ export function encodeStatusRequest(nonce: Hex): Uint8Array<ArrayBuffer> {
   return encode(StatusRequest, { challenge: hashHex(Prefix.batchLeaf, nonce) });
 }
 
-/** Returns the status that the validators have signed for the request with `nonce`. */
+/** Checks that the validators have signed the status for the request with `nonce`, and returns their largest lag in milliseconds. */
 export async function verifyFreshStatus(
   genesis: Genesis,
   nonce: Hex,
   { path, status, signatures }: Infer<typeof FreshStatus>,
-): Promise<LogStatus> {
+): Promise<number> {
   const challengeRoot = computeBatchRoot(path, hashHex(Prefix.batchLeaf, nonce));
-  const statement = buildStatement("fresh-log-status", genesis.id, challengeRoot, encode(LogStatus, status));
-  await verifyValidatorSignatures(genesis, statement, signatures, getWitnessCount(genesis));
-  return status;
+  const { confirmationDepth, epochBlocks, blockIntervalMs } = genesis.ledger;
+  const lagSlots = Math.max(...signatures.map((signed) => signed.lagSlots));
+  const maxLag = Math.min(confirmationDepth + Math.floor(epochBlocks / 2), Math.floor((epochBlocks * 3) / 4));
+  check(lagSlots < maxLag, `a validator lags by ${lagSlots} slots; expected fewer than ${maxLag}`);
+  const getStatement = (signed: Infer<typeof StatusSignature>) =>
+    buildStatement("fresh-log-status", genesis.id, challengeRoot, encode(LogStatus, status), encode(uint, signed.lagSlots));
+  await verifyValidatorSignatures(genesis, getStatement, signatures, getWitnessCount(genesis));
+  return lagSlots * blockIntervalMs;
 }
 
 /** Is positive if `first` is later than `second`. */

@@ -51,8 +51,8 @@ export interface CallPlan<T> {
   hedgesToAll?: boolean;
   /** The age at which any attempt is late. A call with a deadline needs it, because the provider can inflate the round trip. */
   maxHedgeDelayMs?: number;
-  /** Selects the errors after which a node is not tried again (default: refusals). */
-  isFinal?: (error: unknown) => boolean;
+  /** Selects the errors after which a node is not tried again (default: refusals). It sees each failed attempt. */
+  isFinal?: (error: unknown, endpoint: Endpoint) => boolean;
 }
 
 interface HedgedPlan<T> extends CallPlan<T> {
@@ -227,7 +227,7 @@ export class HedgedCall<T> {
     if (this.scope.signal.aborted) return;
     const now = performance.now();
     target.error = this.#lastError = error;
-    target.state = (this.plan.isFinal?.(error) ?? hasCode(error, "refused")) ? "refused" : "failed";
+    target.state = (this.plan.isFinal?.(error, target.endpoint) ?? hasCode(error, "refused")) ? "refused" : "failed";
     if (target.state === "refused") {
       this.#lastRefusalAt = now;
     } else if (getHttpStatus(error) === OVERLOADED_STATUS) {
