@@ -15,6 +15,7 @@ import (
 
 // gobind omits a declaration with an unsupported type, and only leaves a comment.
 func TestGobindExportsEveryCall(t *testing.T) {
+	testutil.RequireLongTests(t)
 	calls := listExportedCalls(t)
 	for _, language := range []string{"java", "objc"} {
 		output, err := exec.Command("go", "tool", "gobind", "-lang="+language, ".").CombinedOutput()

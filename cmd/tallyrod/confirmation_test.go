@@ -34,6 +34,7 @@ func TestStaleValueReachesNoNewSession(t *testing.T) {
 }
 
 func TestReadsContinueUnconfirmedWithTwoAggregatorsDown(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	_, nodes := d.startDevnet(smallDevnetFlags + " --signs-unconfirmed")

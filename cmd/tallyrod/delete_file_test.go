@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestDeleteFileResumesAndNamesMissingKeys(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	d.startDevnet(smallDevnetFlags)

@@ -24,6 +24,7 @@ func (d *testDirectory) waitForPage(url, pattern string) (body string) {
 }
 
 func TestStatusDashboardAndMetricsShareTheDiagnosis(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	d.startDevnet(smallDevnetFlags)

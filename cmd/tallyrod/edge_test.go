@@ -37,6 +37,7 @@ type edgeCluster struct {
 }
 
 func TestEdges(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
 		Directory: t.TempDir(), Executable: "tallyrod", ValidatorCount: 4, EdgeCount: 2,

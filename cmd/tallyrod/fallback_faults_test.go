@@ -30,10 +30,12 @@ func (c *ownerCluster) listProviderNodes() []*deployment.Node {
 }
 
 func TestFallbackReadsAValueThatTheProviderWithholds(t *testing.T) {
+	testutil.RequireLongTests(t)
 	testutil.RequireNoError(t, readDelayedValue(t, time.Hour))
 }
 
 func TestFallbackReadsAValueThatTheProviderSendsSlowly(t *testing.T) {
+	testutil.RequireLongTests(t)
 	testutil.RequireNoError(t, readDelayedValue(t, 200*time.Millisecond))
 }
 

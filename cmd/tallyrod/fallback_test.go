@@ -30,6 +30,7 @@ func (c *ownerCluster) expectFallbackValue(reader *client.Client, key string, ve
 }
 
 func TestReadsOutlastAStoppedProvider(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	_, gateway := c.startWebServer("gateway --fallback aggregators")
@@ -74,6 +75,7 @@ func TestReadsOutlastAStoppedProvider(t *testing.T) {
 }
 
 func TestReadsOutlastAConviction(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	_, gateway := c.startWebServer("gateway --fallback aggregators")
@@ -100,6 +102,7 @@ func TestReadsOutlastAConviction(t *testing.T) {
 }
 
 func TestRevocationsWithoutTheProviderReachTheSuccessor(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	_, gateway := c.startWebServer("gateway --fallback aggregators")

@@ -75,6 +75,7 @@ func TestLedgerAndNetworkFaults(t *testing.T) {
 }
 
 func TestProcessFaults(t *testing.T) {
+	testutil.RequireLongTests(t)
 	checkFaults(t,
 		faultCase{"kill --role server --duration 500ms", "died of SIGKILL"},
 		faultCase{"pause --role server --duration 1s", "were stopped"},
@@ -85,6 +86,7 @@ func TestProcessFaults(t *testing.T) {
 
 // The nodes directory of a devnet is the output of init, so it stands for a cluster on other machines.
 func TestControlKeyAloneInjectsNetworkFaults(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	d.startDevnet(smallDevnetFlags)

@@ -10,11 +10,13 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // The members take 256 forced deletions in 4 s, so most calls time out if the client signs one for every key.
 func TestBulkDeletionSurvivesAStallThatStartsItsEnforcement(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire})

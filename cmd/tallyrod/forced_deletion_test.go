@@ -42,6 +42,7 @@ func (c *ownerCluster) waitForWithheldKey(key string) {
 }
 
 func TestProviderThatRefusesADeletionGetsNoConfirmations(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for key, command := range map[string]string{"demo/key": "delete demo/key", protocol.RegistrationPrefix + "demo": "publisher revoke demo --config owner.yaml"} {
 		t.Run(strings.Fields(command)[0], func(t *testing.T) {
@@ -77,6 +78,7 @@ func TestProviderThatRefusesADeletionGetsNoConfirmations(t *testing.T) {
 
 // The client's earlier put and its ordinary deletion reach the servers after the forced one, or before it.
 func TestForcedDeletionKeepsItsPositionAmongWritesOfAnOutage(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire})
@@ -116,6 +118,7 @@ func TestForcedDeletionKeepsItsPositionAmongWritesOfAnOutage(t *testing.T) {
 
 // The put's caller still waits when the servers return, which would otherwise let it take any version.
 func TestRunningPutDoesNotUndoItsClientsLaterForcedDeletion(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer := c.openClient("client.yaml", client.Options{})
@@ -157,6 +160,7 @@ func TestRunningPutDoesNotUndoItsClientsLaterForcedDeletion(t *testing.T) {
 
 // The puts wait outside the outbox for the first deletion, and a deletion does not.
 func TestOverlappingWritesBehindAForcedDeletionKeepTheirOrder(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer := c.openClient("client.yaml", client.Options{})

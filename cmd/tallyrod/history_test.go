@@ -33,6 +33,7 @@ func listChanges(c *ownerCluster, reader *client.Client, cursor *client.ChangeCu
 }
 
 func TestHistoryAndChangesOmitNoWrite(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer, cursor := c.openClient("client.yaml", client.Options{}), new(client.ChangeCursor)
@@ -70,6 +71,7 @@ func TestHistoryAndChangesOmitNoWrite(t *testing.T) {
 }
 
 func TestPrunedHistoryIsReportedAsCutOff(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, time.Second)
 	reader, cursor := c.openClient("client.yaml", client.Options{}), new(client.ChangeCursor)
@@ -118,6 +120,7 @@ func TestWatchResumesWithoutAGap(t *testing.T) {
 }
 
 func TestChangesNeedAConfirmedHeadUnderEveryOption(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	reader, cursor := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationBackground, Fallback: client.FallbackAggregators}), new(client.ChangeCursor)

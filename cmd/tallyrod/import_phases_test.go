@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestImportPublishesTargetsBeforeReferences(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writeFiles := func(content string, names ...string) {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func (c *ownerCluster) writeLines(name string, values map[string]string) {
@@ -26,6 +27,7 @@ func (c *ownerCluster) writeLines(name string, values map[string]string) {
 }
 
 func TestImportAndExport(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	values := map[string]string{"large": strings.Repeat("\x00\xff", 100_000)}

@@ -12,6 +12,7 @@ import (
 )
 
 func TestDegradedLeaderIsReplaced(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
 		Directory: t.TempDir(), Executable: "tallyrod", ValidatorCount: 4, ProxiesServers: true,

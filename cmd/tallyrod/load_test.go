@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/report"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const loadScenario = `duration: 2s
@@ -41,6 +42,7 @@ func (d *testDirectory) expectCompleteLoad(output string) {
 }
 
 func TestLoadAndCheck(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	directory := newTestDirectory(t)
 	directory.startDevnet("--validators 4 --block-interval 50ms")
@@ -74,6 +76,7 @@ func TestLoadAndCheck(t *testing.T) {
 }
 
 func TestLoadServesStaleRead(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	directory := newTestDirectory(t)
 	directory.startDevnet("--validators 4 --block-interval 50ms")

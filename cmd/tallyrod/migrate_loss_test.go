@@ -9,6 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/migration"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func (c *ownerCluster) listAggregatorBlobs() []string {
@@ -18,6 +19,7 @@ func (c *ownerCluster) listAggregatorBlobs() []string {
 }
 
 func TestMigrationWithoutAggregators(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("saved")})
@@ -31,6 +33,7 @@ func TestMigrationWithoutAggregators(t *testing.T) {
 
 // A key whose latest value is lost everywhere must not return to the older value that the mirror has.
 func TestMigrationWithMissingValue(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	mirrorProcess := c.startProcess("mirror --json")

@@ -189,6 +189,7 @@ func (c *ownerCluster) serveStaleRead(victim *client.Client) {
 }
 
 func TestMigrationAfterConviction(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	mirrorProcess, largeValue := c.startProcess("mirror --json"), strings.Repeat("large", 20_000)
@@ -245,6 +246,7 @@ func (c *ownerCluster) getSavedSize(reader *client.Client) uint64 {
 
 // TestKeyRotation checks that a writer and a reader that run throughout lose no receipted write and never go back.
 func TestKeyRotation(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	writer, reader := c.openClient("client.yaml", client.Options{}), c.openClient("client.yaml", client.Options{})

@@ -7,16 +7,19 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // 6f73e8b wrote the fixture.
 func TestMigrationOfTheSecondReleaseResumes(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	resumeReleasedMigration(t, "testdata/second-release-migration.zip")
 }
 
 // 34a6334 wrote the fixture.
 func TestMigrationOfTheThirdReleaseResumes(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	resumeReleasedMigration(t, "testdata/third-release-migration.zip")
 }

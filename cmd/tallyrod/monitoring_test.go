@@ -58,6 +58,7 @@ func (d *testDirectory) expectResponse(url string, expectedStatus int, expectedT
 
 // TestConvictionReachesOperators follows one stale read through a gateway that is killed before it attests.
 func TestConvictionReachesOperators(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := newTestDirectory(t)
 	_, nodes := d.startDevnet(smallDevnetFlags)

@@ -74,6 +74,7 @@ func writeAndRead(ctx context.Context, writer, reader *client.Client) error {
 }
 
 func TestRootsReplaceAStolenOnlineKey(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.runWithCode(0, "first", "put by-first-key --config owner.yaml")
@@ -147,6 +148,7 @@ func (c *ownerCluster) applyFirstPolicy() {
 }
 
 func TestOnlineKeyForcesDeletionsWithoutTheProvider(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.runWithCode(0, "value", "put demo/key")
@@ -164,6 +166,7 @@ func TestOnlineKeyForcesDeletionsWithoutTheProvider(t *testing.T) {
 }
 
 func TestMigrationAddsAPolicyThatTheProviderNeverStored(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.applyFirstPolicy()

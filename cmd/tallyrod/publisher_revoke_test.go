@@ -11,6 +11,7 @@ import (
 )
 
 func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	expectOutput := func(arguments string, expectedLines ...string) {
@@ -69,6 +70,7 @@ func TestRecordsAreListedOnlyAfterAnEarlierRevocationIsSaved(t *testing.T) {
 }
 
 func TestRecordsAreDeletedAfterTwoRevocationsAndAMigration(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.runWithCode(0, "forged", "put demo/key")

@@ -3,16 +3,20 @@ package main
 import (
 	"strings"
 	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // 6f73e8b wrote the fixture.
 func TestDataOfTheSecondReleaseOpens(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	checkReleasedData(t, "testdata/second-release-devnet.zip")
 }
 
 // 34a6334 wrote the fixture, and stopped before its last two writes were saved.
 func TestDataOfTheThirdReleaseOpens(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := checkReleasedData(t, "testdata/third-release-devnet.zip")
 	for key, value := range map[string]string{"demo/unsaved": "unsaved", "demo/unsaved-large": strings.Repeat("fresh", 20_000)} {

@@ -30,6 +30,7 @@ func initCluster(t *testing.T) *testDirectory {
 }
 
 func TestRestoreRefusesDirectoryWithoutUniqueName(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d := initCluster(t)
 	paths, err := filepath.Glob(d.getPath("*/genesis.json"))

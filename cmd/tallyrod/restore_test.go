@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestRestoreUndoesNoNewerWriteUnlessTold(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	oldKey, newKey := protocol.GenerateKey().Public(), protocol.GenerateKey().Public()

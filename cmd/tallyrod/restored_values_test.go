@@ -7,10 +7,12 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // The backup has version 1 of a large value, which the aggregators no longer need, as they do not version 2.
 func TestRestoredVotersLoadReplacedLargeValuesBesideAStoppedMember(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	makeValue := func(text string) string { return strings.Repeat(text, 50_000) }

@@ -64,6 +64,7 @@ func (w *confirmedWrites) checkValues(ctx context.Context, reader *client.Client
 
 // Each voter's backup is from another time, and every tenth restore, from the third on, has empty disks.
 func TestRestoredVotersResumeWithEveryConfirmedWrite(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, options := startOwnerCluster(t, 0), client.Options{Confirmation: client.ConfirmationRequire}
 	var confirmed confirmedWrites
@@ -149,6 +150,7 @@ func TestVoterWithANewerDiskJoinsRestoredVoters(t *testing.T) {
 }
 
 func TestMemberOnAnAbandonedBranchCosignsAgain(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	members := c.cluster.ListNodes(deployment.RoleAggregator)
@@ -167,6 +169,7 @@ func TestMemberOnAnAbandonedBranchCosignsAgain(t *testing.T) {
 
 // Member 1 reports a short log to the restored voters, and then fetches the abandoned branch from member 0.
 func TestStatusNamesASplitAndMigrationEndsIt(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	members := c.cluster.ListNodes(deployment.RoleAggregator)

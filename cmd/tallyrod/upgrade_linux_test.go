@@ -79,6 +79,7 @@ func TestDevnetUpgradesAReleasedDirectory(t *testing.T) {
 // The fixture is a devnet after "migrate --prepare-only", with a client's state, a webhook's cursor and the output of "simulate --history".
 // stopped-mirror is a copy of its mirror from when version 2 of demo/key was in a pending page.
 func TestReleasedMirrorAndMigrationResume(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	d, genesis := extractReleasedDevnet(t, "testdata/released-migration.zip")
 	largeValue := strings.Repeat("large", 20_000)

@@ -128,6 +128,7 @@ func TestEachKindOfCheatIsConvicted(t *testing.T) {
 }
 
 func TestWithheldEntriesComeFromPeerOrAreReported(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	newCluster(t).checkWithheldEntries(false)
 }
@@ -167,6 +168,7 @@ func (c *cluster) checkWithheldEntries(waitsForVerdict bool) {
 }
 
 func TestEmptyDiskBootstrapsAfterRetention(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := newCluster(t)
 	for index := range c.configs {

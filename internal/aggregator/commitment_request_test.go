@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -28,6 +29,7 @@ func (s *mockServer) answerWithoutLedger(encoded []byte, hasOutdatedTip bool) ([
 }
 
 func TestAggregatorsShowTheEpochToAServerWithoutTheLedger(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for name, hasOutdatedTip := range map[string]bool{"no tip": false, "outdated tip": true} {
 		t.Run(name, func(t *testing.T) {

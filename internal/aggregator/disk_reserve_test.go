@@ -10,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -60,6 +61,7 @@ func TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable(t *testing.T) {
 }
 
 func TestLowDiskIsReportedAndFreesReplacedValues(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, disk := newCluster(t), new(sizedFileSystem)
 	disk.freeBytes.Store(2 * maxReserveBytes)

@@ -80,6 +80,7 @@ func (c *cluster) requireValue(index int, expected string) {
 
 // The mock server leaves its commitments to the aggregators, and the new members have no log to prove one.
 func TestNewGroupLoadsAPrunedLogAndTakesOver(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := newCluster(t)
 	for index := range c.configs {
@@ -113,6 +114,7 @@ func TestPromotedGroupCopiesTheValuesFromTheDemotedOne(t *testing.T) {
 }
 
 func TestEmptyNodeOfAConvictedLogIsNotReadyWithoutSavedValues(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := newCluster(t)
 	c.startAggregators(0, 1, 2)
@@ -133,6 +135,7 @@ func TestEmptyNodeOfAConvictedLogIsNotReadyWithoutSavedValues(t *testing.T) {
 }
 
 func TestNodeWithoutAValueIsNotReadyAndSavesNothing(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.startAggregators(0, 1, 2)

@@ -9,12 +9,14 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
+	testutil.RequireLongTests(t)
 	bucket := s3test.Start(t)
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.configs[0].ObjectStorage = &bucket.Config
@@ -33,6 +35,7 @@ func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
 }
 
 func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
+	testutil.RequireLongTests(t)
 	bucket := s3test.Start(t)
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.configs[0].ObjectStorage = &bucket.Config

@@ -11,6 +11,7 @@ import (
 )
 
 func TestValidatorWithoutFinalityIsNotReady(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, protocol.FinalityQuorum)
 	isReady := func() bool {

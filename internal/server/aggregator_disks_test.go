@@ -79,6 +79,7 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 }
 
 func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for name, value := range map[string][]byte{"put": make([]byte, directory.MaxInlineValueBytes), "deletion": nil} {
 		t.Run(name, func(t *testing.T) {

@@ -56,6 +56,7 @@ func (c *testCluster) appendOffline(target *testReplica, write protocol.WriteWit
 
 // The newest disk is self-consistent, so its copies would confirm its roots.
 func TestWrongSnapshotIsNotLoaded(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for _, name := range []string{"forged write", "other branch", "other branch during a ledger outage"} {
 		t.Run(name, func(t *testing.T) {
@@ -111,6 +112,7 @@ func (c *testCluster) waitUntilListening(target *testReplica) {
 
 // With the ledger down and its entries since the saved head missing, the exporter has no link to offer.
 func TestUnlinkedSnapshotIsLoadedAfterTimeout(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	c.writeLongLog(c.replicas[0])
@@ -128,6 +130,7 @@ func TestUnlinkedSnapshotIsLoadedAfterTimeout(t *testing.T) {
 }
 
 func TestConvictedLogIsCopiedFromAnyBranch(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	exporter := c.replicas[0]

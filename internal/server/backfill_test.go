@@ -45,6 +45,7 @@ func (c *testCluster) blockInboundRoutes(targets []*testReplica, routes ...strin
 }
 
 func TestReplacingEveryVoterWaitsForTheHistory(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	old := slices.Clone(c.replicas)
@@ -78,6 +79,7 @@ func TestReplacingEveryVoterWaitsForTheHistory(t *testing.T) {
 }
 
 func TestHistoryThatNoReplicaHasBlocksNothing(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	old := slices.Clone(c.replicas)

@@ -105,6 +105,7 @@ func TestReplicaWithoutItsBucketIsNotReadyUntilItHasTheValues(t *testing.T) {
 }
 
 func TestReplicaIsNotReadyWhileOnlyAnUnreachableBucketMayHaveAValue(t *testing.T) {
+	testutil.RequireLongTests(t)
 	value := makeLargeValue("value")
 	c, objects := startClusterWithBucket(t)
 	target := c.replicas[0]

@@ -81,6 +81,7 @@ func TestEmptyVotersStartNoClusterForAKnownLog(t *testing.T) {
 
 // Only the client has seen the last write, so no node can tell that the remaining disk lacks it.
 func TestMajorityOfEmptyDisksIsRefusedIfItSignsUnconfirmed(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	c.stopAll()

@@ -17,6 +17,7 @@ import (
 )
 
 func TestValueOfALostWriteIsDeletedFromAQuietLog(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	const batchWrites = 50
 	c := startCluster(t, 3, 0, func(config *Config) { config.Retention = time.Second })

@@ -40,6 +40,7 @@ func (c *testCluster) requireRefusal(duration time.Duration, targets ...*testRep
 }
 
 func TestLeaderLossUnderLoad(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	load := c.startWorkload()
@@ -59,6 +60,7 @@ func TestLeaderLossUnderLoad(t *testing.T) {
 }
 
 func TestWipedAndOldDisksUnderLoad(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	load := c.startWorkload()
@@ -137,6 +139,7 @@ func TestColdStartTakesTheOnlyCurrentDisk(t *testing.T) {
 }
 
 func TestVenafiRestoredClusterRefusesToServe(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for name, publish := range map[string]func(*testCluster, protocol.Checkpoint){
 		"commitment on the ledger": func(c *testCluster, view protocol.Checkpoint) {
@@ -277,6 +280,7 @@ func TestReplacingVotersUnderLoad(t *testing.T) {
 }
 
 func TestFiveVotersSurviveRandomPairsOfFaults(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 5, 0)
 	load, random := c.startWorkload(), rand.New(rand.NewPCG(1, 2))

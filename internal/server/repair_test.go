@@ -60,6 +60,7 @@ func TestLeaderRepairsAValueThatItsSnapshotNeeds(t *testing.T) {
 }
 
 func TestUnlinkedSnapshotNeedsASecondReplica(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	exporters, importer := c.replicas[:2], c.replicas[2]
@@ -89,6 +90,7 @@ func TestUnlinkedSnapshotNeedsASecondReplica(t *testing.T) {
 }
 
 func TestHistoryComesFromThePeerThatRetainsTheMost(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := newCluster(t, 3, 0)
 	pruning, complete, target := c.replicas[0], c.replicas[1], c.replicas[2]
@@ -116,6 +118,7 @@ func TestHistoryComesFromThePeerThatRetainsTheMost(t *testing.T) {
 }
 
 func TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	for _, isLeaderCorrupt := range []bool{false, true} {
 		t.Run(fmt.Sprint("isLeaderCorrupt=", isLeaderCorrupt), func(t *testing.T) {
@@ -126,6 +129,7 @@ func TestDisputeIsResolvedWhileTheThirdVoterNeedsASnapshot(t *testing.T) {
 
 // Only the wrong voter has the batches that prove the correct one's store.
 func TestDisputedStoreIsExportedWithoutItsRaftLog(t *testing.T) {
+	testutil.RequireLongTests(t)
 	checkDisputeIsResolved(t, true, func(c *testCluster, correct *testReplica) {
 		c.deleteRaftLog(correct)
 		testutil.RequireNoError(c, os.RemoveAll(correct.running.getPath(agreedHeadFileName)))

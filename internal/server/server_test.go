@@ -100,6 +100,7 @@ func TestLargeConditionalAndMultiKeyReads(t *testing.T) {
 }
 
 func TestFollowerReplaysLogDuringAppends(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 1)
 	load := c.startWorkload()

@@ -15,10 +15,12 @@ import (
 
 // The extra write is valid, so only its absence from the Raft log reveals it.
 func TestMiscomputedSnapshotOfTheOnlyCurrentVoterIsRefused(t *testing.T) {
+	testutil.RequireLongTests(t)
 	checkMiscomputedSnapshotIsRefused(t, func(*testCluster, *testReplica) {})
 }
 
 func TestMiscomputedSnapshotIsRefusedWithoutItsRaftLog(t *testing.T) {
+	testutil.RequireLongTests(t)
 	checkMiscomputedSnapshotIsRefused(t, (*testCluster).deleteRaftLog)
 }
 

@@ -70,6 +70,7 @@ func (c *testCluster) restoreDiskWithoutValue(restored *testReplica) string {
 }
 
 func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	client, restored := &session{cluster: c}, c.replicas[2]

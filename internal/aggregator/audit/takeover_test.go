@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -85,6 +86,7 @@ func TestProposalThatNeverStartsStopsNothing(t *testing.T) {
 
 // Wherever finality stops, exactly one set cosigns, also after each old member has lost its disk and a new one has restarted.
 func TestOneSetCosignsWhereverFinalityStops(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for name, group := range map[string][]int{"one": {0, 1, 2, 4}, "two": {0, 1, 4, 5}, "four": {4, 5, 6, 7}} {
 		for stage, height := range map[string]uint64{"proposed": 20, "started": 40, "scheduled": 75, "active": 76} {
 			t.Run(name+" "+stage, func(t *testing.T) {

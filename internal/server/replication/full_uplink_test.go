@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const (
@@ -47,6 +49,7 @@ func TestLeaderThatFillsItsUplinkStays(t *testing.T) {
 }
 
 func TestLeadDoesNotCirculateWithAFullUplink(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for _, queueDelay := range []time.Duration{50 * time.Millisecond, 450 * time.Millisecond} {
 		runGroups(t, queueDelay.String(), func(g *testGroup, leader *testReplica) {
 			const duration = overloadDuration + 5*time.Second // It includes a second drain.

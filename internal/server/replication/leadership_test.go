@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // runGroups calls test with groups of 3 and 5 voters, for several seeds.
@@ -63,6 +65,7 @@ var slowFaults = map[string]func(*testReplica){
 }
 
 func TestSlowLeaderHandsOverOnce(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for name, inject := range slowFaults {
 		runGroups(t, name, func(g *testGroup, leader *testReplica) {
 			term := leader.state.Term
@@ -87,6 +90,7 @@ func TestSlowLeaderHandsOverOnce(t *testing.T) {
 }
 
 func TestLeaderStaysWhenAllAreSlow(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for name, inject := range slowFaults {
 		runGroups(t, name, func(g *testGroup, leader *testReplica) {
 			maxTerm := leader.state.Term
@@ -122,6 +126,7 @@ func TestLeadDoesNotCirculateWhenLeadingMakesSlow(t *testing.T) {
 
 // A delay that follows the lead without any traffic looks like a faulty link.
 func TestLeadChangesRarelyWhenADelayFollowsIt(t *testing.T) {
+	testutil.RequireLongTests(t)
 	// A queue that is longer than the timeout costs an election for each step of the backoff.
 	for queueDelay, maxChangeCount := range map[time.Duration]uint64{50 * time.Millisecond: 1, 450 * time.Millisecond: 5} {
 		runGroups(t, queueDelay.String(), func(g *testGroup, leader *testReplica) {
@@ -184,6 +189,7 @@ func TestBusyLeaderIsReplacedAsFastAsAnIdleOne(t *testing.T) {
 }
 
 func TestShortStallsCauseOneElection(t *testing.T) {
+	testutil.RequireLongTests(t)
 	runGroups(t, "stalls", func(g *testGroup, leader *testReplica) {
 		maxTerm := leader.state.Term + 1
 		for range 10 {

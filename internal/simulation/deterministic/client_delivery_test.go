@@ -1,6 +1,10 @@
 package deterministic
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+)
 
 // runDeliveryScenario runs the worlds with a distant branch, a faulty aggregator and no other fault, each changed by configure, until 3 have had eventName.
 func runDeliveryScenario(t *testing.T, eventName string, configure func(*world)) {
@@ -25,6 +29,7 @@ func runDeliveryScenario(t *testing.T, eventName string, configure func(*world))
 
 // The provider withholds the write that its victim misses, and spends the budget for receipts throughout the victim's session.
 func TestRefusedReceiptsConvictInALaterSession(t *testing.T) {
+	testutil.RequireLongTests(t)
 	runDeliveryScenario(t, "victim's session for refused receipts", func(w *world) {
 		w.plan.tactics = []tactic{tacticRefuseProbes, tacticUnreleasedViews, tacticAttestFirst}
 		w.plan.maxVictims, w.plan.losesReports, w.plan.clientsLeave = 1, true, true

@@ -3,6 +3,8 @@ package deterministic
 import (
 	"math/rand/v2"
 	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 const handoverPath = auditPath + "handover.go"
@@ -23,6 +25,7 @@ var handoverMutants = map[string]mutant{
 }
 
 func TestEachHandoverFault(t *testing.T) {
+	testutil.RequireLongTests(t)
 	for index, fault := range handoverFaults {
 		t.Run(fault.name, func(t *testing.T) {
 			t.Parallel()

@@ -11,16 +11,25 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 var (
 	firstSeed    = flag.Uint64("seed", 0, "first seed")
-	seedCount    = flag.Uint64("seeds", 200, "number of seeds")
+	seedCount    = flag.Uint64("seeds", getDefaultSeedCount(), "number of seeds")
 	printsTrace  = flag.Bool("trace", false, "run only -seed and print its trace")
 	onlyProperty = flag.String("property", "", "report only violations of this property, such as G2")
 	workload     = flag.String("workload", "", "run every seed with this workload, such as adversary")
 	maxFailures  = flag.Uint64("max-failures", 10, "stop after so many failed seeds")
 )
+
+func getDefaultSeedCount() uint64 {
+	if testutil.AreLongTestsEnabled() {
+		return 200
+	}
+	return 30
+}
 
 // TestSeeds runs a range of seeds on all cores.
 func TestSeeds(t *testing.T) {

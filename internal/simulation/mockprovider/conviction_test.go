@@ -97,6 +97,7 @@ func (c *cluster) inflateProofs(stale *branch) {
 }
 
 func TestReadThatMissesAConfirmedWriteIsConvicted(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	cases := map[string]struct {
 		tickCount uint64

@@ -161,6 +161,7 @@ func flipLastBit(content []byte) []byte {
 }
 
 func TestSeaweedFS(t *testing.T) {
+	testutil.RequireLongTests(t)
 	server := s3test.Start(t)
 	for name, check := range map[string]func(*fixture){
 		"archive": checkArchiveKeepsHistory, "wrong-value": checkWrongValueIsRefused, "wrong-archive": checkWrongArchiveIsRefused,
