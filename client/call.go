@@ -145,7 +145,7 @@ func (s *sessionCall) finishCall(ctx context.Context, onValid, onFinished func()
 			return errReconfigured
 		}
 	}
-	if errors.Is(err, session.ErrLogReplaced) {
+	if errors.Is(err, session.ErrLogReplaced) || errors.Is(err, session.ErrReadOutdated) {
 		return errReconfigured
 	}
 	return err

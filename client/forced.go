@@ -21,22 +21,28 @@ const (
 	// forceRoundTimeout bounds the wait for the members' responses, besides its round trips.
 	forceRoundTimeout  = time.Second
 	forceRetryInterval = 250 * time.Millisecond
+	// acknowledgedPollInterval separates the rounds that check whether later writes have made an acknowledged deletion invalid.
+	acknowledgedPollInterval = time.Second
 	// maxFinalForceRounds bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations.
 	maxFinalForceRounds = 4
 	// maxActiveEnforcers bounds the deletions that a client offers to the members at once, besides revocations of publishers.
-	// Each one that was offered must apply before its call returns, and a member takes only 64 of a publisher in 4 s.
+	// A member takes only 64 of a publisher in 4 s.
 	maxActiveEnforcers = 16
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
 )
 
-// enforcer forces one deletion of a running call if the provider does not confirm it.
+// enforcer forces one deletion if the provider does not confirm it.
 type enforcer struct {
 	mutation *outbox.Mutation
 	// The client's mutex guards these two. A put of the key supersedes an enforcer that has sent no deletion.
 	isSuperseded, hasSent bool
+	// isResent says that the deletion is from the store, and has no call.
+	isResent bool
 
 	deletion enforcement.Deletion
+	// sentVersion is that of the latest forced deletion that the outbox knows.
+	sentVersion uint64
 	// failureCount selects among the configuration in force and the scheduled ones.
 	failureCount int
 }
@@ -64,7 +70,10 @@ func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutati
 	runningCtx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(delay, func() {
 		defer close(isDone)
-		runAll(func(_ int, e *enforcer) { c.offerDeletion(runningCtx, e, -1) })
+		runAll(func(_ int, e *enforcer) {
+			c.offerDeletion(runningCtx, e, -1)
+			c.runEnforcer(runningCtx, e, enforcement.Finished, -1)
+		})
 	})
 	results, cause = c.submitMutations(ctx, turn)
 	if cancel(); !timer.Stop() {
@@ -96,7 +105,7 @@ func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutat
 				pending, found := o.FindLastPending(mutation.Key)
 				isDoubtful := len(running) == 0 && found && pending.Write.Tombstone
 				for _, e := range running {
-					e.isSuperseded, isDoubtful = e.isSuperseded || !e.hasSent, isDoubtful || e.hasSent
+					e.isSuperseded, isDoubtful = e.isSuperseded || !e.hasSent, isDoubtful || e.hasSent || e.isResent
 				}
 				if isDoubtful {
 					doubtfulKeys = append(doubtfulKeys, mutation.Key)
@@ -164,53 +173,77 @@ func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcemen
 		if e.deletion.Log != log.Log {
 			e.deletion = enforcement.Deletion{
 				Log: log.Log, Key: e.mutation.Key, SigningKey: c.options.SigningKey, IsOwner: c.checkOwnershipAtMembers(ctx),
-				OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
+				IsResent: e.isResent, OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
 			}
 		}
-		var ordinary outbox.Status
-		isStopped := false
-		c.changeOutbox(func(o *outboxDriver) {
-			ordinary, _ = o.FindWrite(e.mutation.OperationID)
-			isStopped = e.isSuperseded || c.closed
-			if !e.hasSent && !isStopped && e.deletion.State != enforcement.Unsent {
-				e.hasSent = true
-				o.turns.recordForcedDeletion(e.mutation.Key)
-				c.handleOutboxEvent(outbox.DeletionForced{Key: e.mutation.Key})
-			}
-		})
+		ordinary, isStopped := c.prepareForceRound(e)
 		if isStopped {
 			return
 		}
 		candidates := log.status.Load().ListCosigners()
 		cosigners := candidates[e.failureCount%len(candidates)]
-		quorum, request := cosigners.Group.Quorum(), e.deletion.NewRequest(protocol.GenerateHash(), ordinary.Write.Version)
+		quorum, request := cosigners.Group.Quorum(), e.deletion.NewRequest(protocol.GenerateHash(), ordinary)
 		responses := c.network.askMembers(ctx, cosigners, request, func(responses []protocol.ForceResponse) bool { return e.deletion.IsDecided(responses, quorum) })
 		if len(responses) < quorum && ctx.Err() == nil {
 			e.failureCount++
 			c.network.status.checkAfterFailure(ctx)
 		}
-		if isSigned := e.deletion.AddResponses(responses, quorum); !isSigned && e.deletion.State < target && roundCount != 1 {
-			_ = wait.Sleep(ctx, forceRetryInterval) // The loop checks ctx.
+		ordinary, _ = c.prepareForceRound(e)
+		if isSigned := e.deletion.AddResponses(responses, quorum, ordinary); !isSigned && e.deletion.State < target && roundCount != 1 {
+			interval := forceRetryInterval
+			if e.deletion.State == enforcement.Acknowledged {
+				interval = acknowledgedPollInterval
+			}
+			_ = wait.Sleep(ctx, interval) // The loop checks ctx.
 		}
+	}
+}
+
+// prepareForceRound returns the state of the ordinary deletion, and tells the outbox of a forced one that is about to be sent.
+func (c *Client) prepareForceRound(e *enforcer) (ordinary enforcement.Ordinary, isStopped bool) {
+	c.changeOutbox(func(o *outboxDriver) {
+		status, _ := o.FindWrite(e.mutation.OperationID)
+		ordinary = enforcement.Ordinary{Version: status.Write.Version, KnownVersion: status.KnownVersion}
+		isStopped = e.isSuperseded || c.closed || (e.isResent && (status.State != outbox.Pending || status.IsStopped))
+		if version := e.deletion.GetVersion(); !isStopped && version != 0 && version != e.sentVersion {
+			forced := outbox.DeletionForced{Key: e.mutation.Key, OperationID: e.mutation.OperationID, Version: version}
+			e.hasSent, e.sentVersion = true, version
+			o.turns.recordForcedDeletion(forced)
+			c.handleOutboxEvent(forced)
+		}
+	})
+	return ordinary, isStopped
+}
+
+// enforceStoredDeletions forces the unconditional deletions of an earlier client that stay pending. The caller holds the mutex.
+func (c *Client) enforceStoredDeletions() {
+	ctx := c.network.ctx
+	for status := range c.outbox.ListWrites() {
+		write := &status.Write
+		if last, _ := c.outbox.FindLastPending(write.Key); last.Write.OperationID != write.OperationID || !write.Tombstone || len(c.outbox.enforcers[write.Key]) > 0 ||
+			!status.IsUnconditional || status.IsReplacement || c.options.SigningKey == nil || write.Signer != c.options.SigningKey.Public() {
+			continue
+		}
+		e := &enforcer{mutation: &outbox.Mutation{Key: write.Key, OperationID: write.OperationID}, isResent: true}
+		c.outbox.enforcers[write.Key] = append(c.outbox.enforcers[write.Key], e)
+		go func() {
+			defer c.unregisterEnforcers(map[int]*enforcer{0: e})
+			if wait.Sleep(ctx, enforcement.Delay) == nil {
+				c.offerDeletion(ctx, e, -1)
+			}
+		}()
 	}
 }
 
 // finishEnforcer takes the error of the ordinary deletion, and returns that of the call.
 func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, err error) error {
-	switch {
-	case errors.Is(err, ErrUnauthorized), errors.Is(err, ErrClosed):
+	if err == nil || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrClosed) {
 		return err
-	case err != nil:
-		c.offerDeletion(ctx, e, maxFinalForceRounds)
-	case e.hasSent: // The forced deletion must not apply after the call, over a later put.
-		c.runEnforcer(ctx, e, enforcement.Finished, -1)
 	}
-	switch state := e.deletion.State; {
-	case !e.hasSent, err == nil && state == enforcement.Finished:
+	switch c.offerDeletion(ctx, e, maxFinalForceRounds); {
+	case !e.hasSent:
 		return err
-	case err == nil:
-		return fmt.Errorf("%w: key %q is deleted, but a forced copy of the deletion may yet replace a later put", ErrUnknownOutcome, e.mutation.Key)
-	case state == enforcement.Signed:
+	case e.deletion.State == enforcement.Signed:
 		return fmt.Errorf("%w: some aggregators may hold the deletion: %w", ErrUnknownOutcome, err)
 	}
 	return fmt.Errorf("%w: %w", ErrDeletionForced, err)

@@ -257,6 +257,9 @@ func (c *Client) resumeWrites(records []outbox.Record) {
 		c.markOnlineKey()
 	}
 	c.handleOutboxEvent(outbox.Load{Records: records})
+	if !c.options.ManualResend {
+		c.enforceStoredDeletions()
+	}
 }
 
 // waitForCapacity keeps the writes of earlier sessions, which may be covered by now, from causing ErrOutboxFull. It takes the mutex.

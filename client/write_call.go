@@ -157,8 +157,8 @@ func (c *Client) failRequest(call *outboxCall, err error) error {
 
 // ResendWrites starts the background resending of pending writes in a client with Options.ManualResend.
 func (c *Client) ResendWrites() {
-	c.changeOutbox(func(o *outboxDriver) {
-		o.isResendAllowed = true
+	c.changeOutbox(func(*outboxDriver) {
+		c.allowResending()
 		c.startResending()
 	})
 }
@@ -171,9 +171,17 @@ func (c *Client) ResendWritesAndWait(ctx context.Context, timeout time.Duration)
 	ctx, cancel := routing.WithDefaultTimeout(ctx, timeout)
 	defer cancel()
 	var call *outboxCall
-	if c.changeOutbox(func(o *outboxDriver) { call = o.startBackgroundCall(ctx) }); call != nil {
+	if c.changeOutbox(func(o *outboxDriver) { call = o.startBackgroundCall(ctx); c.allowResending() }); call != nil {
 		c.runBackgroundCall(call, routing.ReadUptime()+timeout)
 	}
+}
+
+// allowResending overrides Options.ManualResend. The caller holds the mutex.
+func (c *Client) allowResending() {
+	if c.options.ManualResend && !c.outbox.isResendAllowed {
+		c.enforceStoredDeletions()
+	}
+	c.outbox.isResendAllowed = true
 }
 
 // startResending starts the background call unless it runs or is not allowed. The caller holds the mutex.

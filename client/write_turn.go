@@ -48,12 +48,12 @@ func (q turnQueues) removeTurn(turn *writeTurn) {
 	}
 }
 
-// recordForcedDeletion does for the turns of key what outbox.DeletionForced does for the calls in the outbox.
-func (q turnQueues) recordForcedDeletion(key string) {
-	for _, turn := range q[key] {
+// recordForcedDeletion does for the turns of its key what forced does for the calls in the outbox.
+func (q turnQueues) recordForcedDeletion(forced outbox.DeletionForced) {
+	for _, turn := range q[forced.Key] {
 		for index := range turn.mutations {
-			if mutation := &turn.mutations[index]; mutation.Key == key {
-				mutation.RecordForcedDeletion()
+			if mutation := &turn.mutations[index]; mutation.Key == forced.Key {
+				mutation.RecordForcedDeletion(forced)
 			}
 		}
 	}

@@ -21,12 +21,35 @@ type Cosignature struct {
 	Member    uint64
 	Head      TreeHead
 	Signature Signature
+	// MinReadSize, unless it is 0, is a size at which the member's log had an overdue forced deletion. A read of a smaller view must be repeated.
+	MinReadSize uint64 `sample:"-"`
+}
+
+// codeMember codes a member's index, and minReadSize if it is not 0. Only a log of entry format 2 has one, so earlier clients never get it.
+func codeMember(c *wire.Codec, member, minReadSize *uint64) {
+	const minReadSizeFlag = 16
+	flagged := *member
+	if *minReadSize > 0 {
+		flagged |= minReadSizeFlag
+	}
+	c.Uint(&flagged)
+	hasMinReadSize := flagged/minReadSizeFlag == 1
+	if c.Decoding() {
+		if *member, *minReadSize = flagged, 0; hasMinReadSize {
+			*member -= minReadSizeFlag
+		}
+	}
+	if hasMinReadSize {
+		if c.Uint(minReadSize); *minReadSize == 0 {
+			c.Failf("cosignature has the flag of a minimum read size, but that size is 0")
+		}
+	}
 }
 
 // Code implements wire.Message.
 func (s *Cosignature) Code(c *wire.Codec) {
 	c.Uint(&s.ConfigurationSequence)
-	c.Uint(&s.Member)
+	codeMember(c, &s.Member, &s.MinReadSize)
 	s.Head.Code(c)
 	s.Signature.Code(c)
 }
@@ -36,13 +59,19 @@ type CompactCosignature struct {
 	Member    uint64
 	Size      uint64
 	Signature Signature
+	MinReadSize uint64 `sample:"-"`
 }
 
 // Code implements wire.Message.
 func (s *CompactCosignature) Code(c *wire.Codec) {
-	c.Uint(&s.Member)
+	codeMember(c, &s.Member, &s.MinReadSize)
 	c.Uint(&s.Size)
 	s.Signature.Code(c)
+}
+
+// Expand returns the cosignature on head, which has the size of s.
+func (s *CompactCosignature) Expand(configurationSequence uint64, head TreeHead) Cosignature {
+	return Cosignature{configurationSequence, s.Member, head, s.Signature, s.MinReadSize}
 }
 
 // Confirmation holds cosignatures on heads that extend one view. With those of a quorum, it confirms that view.
@@ -61,6 +90,14 @@ func (f *Confirmation) Code(c *wire.Codec) {
 	codeHashes(c, &f.Hashes, maxConfirmationHashes)
 }
 
+// GetMinReadSize returns the least size of a view whose reads f confirms. It is the largest claim, because only one cosigner may have held a deletion.
+func (f *Confirmation) GetMinReadSize() (size uint64) {
+	for index := range f.Cosignatures {
+		size = max(size, f.Cosignatures[index].MinReadSize)
+	}
+	return size
+}
+
 // NewConfirmation links the view of viewSize to cosignatures, which must be of
 // one configuration and on heads of the tree of readNode that are no smaller.
 func NewConfirmation(viewSize uint64, cosignatures []Cosignature, readNode NodeReader) (*Confirmation, error) {
@@ -68,7 +105,7 @@ func NewConfirmation(viewSize uint64, cosignatures []Cosignature, readNode NodeR
 	var cuts []uint64
 	for _, cosignature := range slices.SortedStableFunc(slices.Values(cosignatures), func(a, b Cosignature) int { return cmp.Compare(a.Head.Size, b.Head.Size) }) {
 		confirmation.ConfigurationSequence = cosignature.ConfigurationSequence
-		confirmation.Cosignatures = append(confirmation.Cosignatures, CompactCosignature{cosignature.Member, cosignature.Head.Size, cosignature.Signature})
+		confirmation.Cosignatures = append(confirmation.Cosignatures, CompactCosignature{cosignature.Member, cosignature.Head.Size, cosignature.Signature, cosignature.MinReadSize})
 		cuts = append(cuts, cosignature.Head.Size)
 	}
 	proof, err := proveRangesFrom(nil, viewSize, cuts, readNode)
@@ -145,12 +182,25 @@ func (g *Cosigners) verifyEncodedStatement(sequence, member uint64, signature Si
 
 // Cosign signs head with the key of member.
 func (g *Cosigners) Cosign(head TreeHead, member int, key *PrivateKey) Cosignature {
-	return Cosignature{g.ConfigurationSequence, uint64(member), head, key.Sign(g.getStatement("cosignature", &head))}
+	return g.CosignWithMinReadSize(head, 0, member, key)
+}
+
+// CosignWithMinReadSize is Cosign for a member whose log has applied an overdue forced deletion.
+func (g *Cosigners) CosignWithMinReadSize(head TreeHead, minReadSize uint64, member int, key *PrivateKey) Cosignature {
+	return Cosignature{g.ConfigurationSequence, uint64(member), head, key.Sign(g.getCosignedStatement(head, minReadSize)), minReadSize}
+}
+
+func (g *Cosigners) getCosignedStatement(head TreeHead, minReadSize uint64) []byte {
+	if minReadSize == 0 {
+		return g.getStatement("cosignature", &head)
+	}
+	return g.getStatement("cosignature", &head, Uint(minReadSize))
 }
 
 // VerifyCosignature checks that cosignature is of this configuration and signed by the member that it names.
 func (g *Cosigners) VerifyCosignature(cosignature *Cosignature) error {
-	return g.verifyStatement(cosignature.ConfigurationSequence, cosignature.Member, cosignature.Signature, "cosignature", &cosignature.Head)
+	statement := g.getCosignedStatement(cosignature.Head, cosignature.MinReadSize)
+	return g.verifyEncodedStatement(cosignature.ConfigurationSequence, cosignature.Member, cosignature.Signature, "cosignature", statement)
 }
 
 // VerifyConfirmation returns the members that confirmation shows to have cosigned an extension of view.
@@ -159,6 +209,7 @@ func (g *Cosigners) VerifyConfirmation(view Frontier, confirmation *Confirmation
 	frontier := Frontier{Size: view.Size, Hashes: append(make([]Hash, 0, MaxTreeHeight+1), view.Hashes...)}
 	hashes := confirmation.Hashes
 	var statement []byte // of the frontier's head, which most cosignatures share
+	var minReadSize uint64
 	for _, compact := range confirmation.Cosignatures {
 		if compact.Size < max(frontier.Size, 1) || compact.Size > MaxTreeSize {
 			return 0, fmt.Errorf("cosigned size %d is outside %d to %d", compact.Size, max(frontier.Size, 1), uint64(MaxTreeSize))
@@ -169,8 +220,8 @@ func (g *Cosigners) VerifyConfirmation(view Frontier, confirmation *Confirmation
 			}
 			frontier, hashes, statement = frontier.withNode(node.Level, hashes[0]), hashes[1:], nil
 		}
-		if statement == nil {
-			statement = g.getStatement("cosignature", new(frontier.Head()))
+		if statement == nil || minReadSize != compact.MinReadSize {
+			statement, minReadSize = g.getCosignedStatement(frontier.Head(), compact.MinReadSize), compact.MinReadSize
 		}
 		if err := g.verifyEncodedStatement(confirmation.ConfigurationSequence, compact.Member, compact.Signature, "cosignature", statement); err != nil {
 			return 0, err

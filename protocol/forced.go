@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"math/rand/v2"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -43,13 +44,31 @@ func (w *Write) SetReplacedVersion(currentVersion uint64) {
 	}
 }
 
-// CheckForcedDeletion is CheckWrite for a forced deletion whose ReplacedVersion is not set yet.
-func (l *Log) CheckForcedDeletion(deletion Write, currentVersion uint64, registration *Write) error {
+// CheckReplacedRecord is the part of the transition rule that needs the key's record, which may be nil. Only a forced deletion can fail it.
+// The ordinary deletion has no version below MaxChainStart. So it has not applied, unless it is current or lies below the chain of current.
+func (w *Write) CheckReplacedRecord(current *Write) error {
+	if w.MaxChainStart == 0 || current == nil {
+		return nil
+	}
+	if current.OperationID == w.OperationID || current.Version > w.MaxChainStart+current.ChainDepth {
+		return Errorf(CodeConflict, "forced deletion of key %q with max_chain_start %d cannot replace version %d with chain_depth %d, since its operation may have applied",
+			w.Key, w.MaxChainStart, current.Version, current.ChainDepth)
+	}
+	return nil
+}
+
+// CheckForcedDeletion is the transition rule for a forced deletion whose ReplacedVersion is not set yet, apart from its signature.
+func (l *Log) CheckForcedDeletion(deletion Write, current, registration *Write) error {
 	if !deletion.IsForced {
 		return Errorf(CodeInvalid, "write of key %q is not a forced deletion", deletion.Key)
 	}
-	deletion.SetReplacedVersion(currentVersion)
-	return l.CheckWrite(&deletion, currentVersion, Hash{}, registration)
+	deletion.SetReplacedVersion(current.GetVersion())
+	return l.CheckTransition(&deletion, current, registration)
+}
+
+// CheckTransition is CheckWrite and CheckReplacedRecord, for a caller that has the key's record.
+func (l *Log) CheckTransition(write, current, registration *Write) error {
+	return cmp.Or(l.CheckWrite(write, current.GetVersion(), current.Hash(), registration), write.CheckReplacedRecord(current))
 }
 
 // ForceRequest asks a member for the state of Key, and to enforce Deletion.
@@ -87,7 +106,7 @@ type KeyState struct {
 type ForceResponse struct {
 	ConfigurationSequence uint64
 	KeyState
-	// HasOperation says that the member's log has the ordinary deletion.
+	// HasOperation says that the ordinary deletion is in the member's log at Version, or that the entry of its version is pruned.
 	HasOperation bool
 	// IsAcknowledged says that the member has synced the request's deletion, and keeps it until a confirmed
 	// head has made it invalid. Without one in the request, it says that the log lacks a forced deletion of the key.

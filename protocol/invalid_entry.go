@@ -104,7 +104,7 @@ func (e *InvalidEntry) FindViolation(log *Log) (string, error) {
 		if violation == nil && !write.Binding.HasFormat2() { // A write of format 1 is valid only before the first owner policy.
 			violation = log.CheckOwnerAuthority(write)
 		}
-		violation = cmp.Or(violation, checkVersion(write, e.Key.Record.GetVersion(), e.Key.Record.Hash()))
+		violation = cmp.Or(violation, checkVersion(write, e.Key.Record.GetVersion(), e.Key.Record.Hash()), write.CheckReplacedRecord(e.Key.Record))
 		if violation != nil {
 			return violation.Error(), nil //nolint:nilerr // the refusal is the violation
 		}

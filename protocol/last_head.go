@@ -15,10 +15,23 @@ func (h *LastHead) Code(c *wire.Codec) { (*Cosignature)(h).Code(c) }
 // maxRetiredDeletions exceeds what a member holds from its clients and from all peers.
 const maxRetiredDeletions = 1 << 14
 
+// PendingDeletion is a forced deletion that a member holds.
+type PendingDeletion struct {
+	Write
+	// WithheldSize, unless it is 0, is the size of the member's log when the deletion became overdue. It has cosigned no larger head.
+	WithheldSize uint64
+}
+
+// Code implements wire.Message.
+func (d *PendingDeletion) Code(c *wire.Codec) {
+	d.Write.Code(c)
+	c.Uint(&d.WithheldSize)
+}
+
 // RetireResponse has the forced deletions that no confirmed head has applied. The signature of LastHead covers every field.
 type RetireResponse struct {
 	LastHead
-	Deletions []Write
+	Deletions []PendingDeletion
 	// IsUncertain says that the signer has not caught up with its peers since its start, so that an old disk may have cost it a confirmed write.
 	IsUncertain bool
 }

@@ -35,9 +35,12 @@ func (g *Cosigners) PreverifyResponse(checkpoint Checkpoint, confirmation *Confi
 	defer cachedBatches.Put(b)
 	b.cache, b.digests = log.Cache, b.digests[:0]
 	b.addSignature((*SignatureBatch).AddRecurring, log.ServerKey, log.formatCheckpointBody(checkpoint.TreeHead), checkpoint.Signature)
-	statement := g.getStatement("cosignature", &checkpoint.TreeHead)
+	statement, minReadSize := g.getCosignedStatement(checkpoint.TreeHead, 0), uint64(0)
 	for _, compact := range confirmation.Cosignatures {
 		if compact.Size == checkpoint.Size && compact.Member < uint64(len(g.Group)) {
+			if compact.MinReadSize != minReadSize {
+				statement, minReadSize = g.getCosignedStatement(checkpoint.TreeHead, compact.MinReadSize), compact.MinReadSize
+			}
 			b.addSignature((*SignatureBatch).AddRecurring, g.Group[compact.Member].PublicKey, statement, compact.Signature)
 		}
 	}

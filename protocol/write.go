@@ -37,6 +37,8 @@ type Write struct {
 	Binding Binding `json:"binding,omitzero" sample:"-"`
 	// Predecessor, unless it is zero, is the Hash of the only record that the write may replace. It needs entry format 2.
 	Predecessor Hash `json:"predecessor,omitzero" sample:"-"`
+	// ChainDepth counts the consecutive puts below the write that Predecessor pins, directly or through theirs. No rule verifies it.
+	ChainDepth uint64 `json:"chain_depth,omitempty" sample:"-"`
 	// ValueHash is the SHA-256 of the value, and zero for a tombstone.
 	ValueHash Hash `json:"value_hash"`
 	// RegistrationVersion is the version of the publisher's registration, and 0 if the owner signs.
@@ -46,6 +48,8 @@ type Write struct {
 	Signature           Signature   `json:"signature"`
 	// IsForced marks a tombstone of entry format 2 that names no predecessor and may skip versions.
 	IsForced bool `json:"forced,omitempty" sample:"-"`
+	// MaxChainStart, unless it is 0, limits the records that a forced deletion may replace. See CheckReplacedRecord.
+	MaxChainStart uint64 `json:"max_chain_start,omitempty" sample:"-"`
 	// ReplacedVersion is that of the record that a forced deletion has replaced. The server sets it, and it is not signed.
 	ReplacedVersion uint64 `json:"replaced_version,omitempty" sample:"-"`
 	// Policy is set only in a result of NewPolicyWrite.
@@ -63,7 +67,7 @@ func (w *Write) codeSigned(c *wire.Codec) {
 	w.Signer.Code(c)
 }
 
-// codeFlags codes Tombstone, Binding, Predecessor, IsForced and Policy. Higher flags are reserved.
+// codeFlags codes the flags and the fields that depend on them. Higher flags are reserved.
 func (w *Write) codeFlags(c *wire.Codec) {
 	const tombstoneFlag, bindingFlag, predecessorFlag, forcedFlag, policyFlag = 1, 2, 4, 8, 16
 	flags := 0
@@ -83,14 +87,17 @@ func (w *Write) codeFlags(c *wire.Codec) {
 		flags |= policyFlag
 	}
 	if flags = c.Count(flags, tombstoneFlag|bindingFlag|policyFlag); c.Decoding() {
-		w.Policy = ""
+		w.Policy, w.ChainDepth, w.MaxChainStart = "", 0, 0
 		w.Tombstone, w.Binding, w.Predecessor, w.IsForced, w.ReplacedVersion = flags&tombstoneFlag != 0, Binding{}, Hash{}, flags&forcedFlag != 0, 0
 	}
 	if flags&bindingFlag != 0 {
 		w.Binding.Code(c)
 	}
 	if flags&predecessorFlag != 0 {
-		codePredecessor(c, &w.Predecessor, w.Binding)
+		codePredecessor(c, &w.Predecessor, &w.ChainDepth, w.Binding)
+	}
+	if flags&forcedFlag != 0 {
+		c.Uint(&w.MaxChainStart)
 	}
 	if flags&policyFlag != 0 {
 		if c.String((*string)(&w.Policy), maxPolicyBytes); w.Policy == "" {
@@ -102,10 +109,11 @@ func (w *Write) codeFlags(c *wire.Codec) {
 	}
 }
 
-func codePredecessor(c *wire.Codec, predecessor *Hash, binding Binding) {
+func codePredecessor(c *wire.Codec, predecessor *Hash, chainDepth *uint64, binding Binding) {
 	if predecessor.Code(c); c.Decoding() && (*predecessor == Hash{} || !binding.HasFormat2()) {
 		c.Failf("predecessor is %s with write nonce %d; expected a nonzero hash and entry format 2", *predecessor, binding.Nonce)
 	}
+	c.Uint(chainDepth)
 }
 
 // Code implements wire.Message.
@@ -187,7 +195,7 @@ func (l *Log) VerifyWriteSignature(write *Write) error {
 }
 
 // CheckWrite is the transition rule for a write, apart from its signature,
-// which callers may verify in batches. currentVersion and currentHash are those of the key's record, and
+// which callers may verify in batches, and from CheckReplacedRecord. currentVersion and currentHash are those of the key's record, and
 // registration is the record at GetRegistrationKey(write.Key), or nil. l is the result of AtState for that state.
 // The error has CodeInvalid, CodeForbidden, or CodeConflict for a version out of order.
 func (l *Log) CheckWrite(write *Write, currentVersion uint64, currentHash Hash, registration *Write) error {
@@ -208,6 +216,13 @@ func checkVersion(write *Write, currentVersion uint64, currentHash Hash) error {
 		return Errorf(CodeConflict, "write of key %q names predecessor %s; version %d is record %s", write.Key, write.Predecessor, currentVersion, currentHash)
 	}
 	return nil
+}
+
+// SetPredecessor restricts w to replacing previous, which is signed.
+func (w *Write) SetPredecessor(previous *Write) {
+	if w.Predecessor, w.ChainDepth = previous.Hash(), 0; !previous.Tombstone {
+		w.ChainDepth = previous.ChainDepth + 1
+	}
 }
 
 // CanReplace reports whether w names no predecessor, or the record with recordHash.
@@ -281,13 +296,14 @@ type Endorsement struct {
 	Signature   Signature
 	Binding     Binding `sample:"-"`
 	Predecessor Hash    `sample:"-"`
+	ChainDepth uint64 `sample:"-"`
 	// Signer is the online key of an owner policy, or zero for the first key.
 	Signer PublicKey `sample:"-"`
 }
 
 // GetEndorsement returns the endorsement that the registration w gives, if the first key has signed it. See Log.NewEndorsement.
 func (w *Write) GetEndorsement() Endorsement {
-	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding, Predecessor: w.Predecessor}
+	return Endorsement{OperationID: w.OperationID, Signature: w.Signature, Binding: w.Binding, Predecessor: w.Predecessor, ChainDepth: w.ChainDepth}
 }
 
 // codeEndorsement codes an endorsement that may be nil.
@@ -320,7 +336,7 @@ func codeEndorsement(c *wire.Codec, endorsement **Endorsement) {
 		(*endorsement).Binding.Code(c)
 	}
 	if kind == chained {
-		codePredecessor(c, &(*endorsement).Predecessor, (*endorsement).Binding)
+		codePredecessor(c, &(*endorsement).Predecessor, &(*endorsement).ChainDepth, (*endorsement).Binding)
 	}
 	c.Fixed((*endorsement).OperationID[:])
 	(*endorsement).Signature.Code(c)
@@ -353,6 +369,6 @@ func (l *Log) buildRegistration(record *Write, endorsement *Endorsement) *Write 
 	return &Write{
 		Key: registrationKey, Version: record.RegistrationVersion, ValueHash: HashBytes(record.Signer[:]),
 		OperationID: endorsement.OperationID, Signer: cmp.Or(endorsement.Signer, l.Owner), Signature: endorsement.Signature,
-		Binding: endorsement.Binding, Predecessor: endorsement.Predecessor,
+		Binding: endorsement.Binding, Predecessor: endorsement.Predecessor, ChainDepth: endorsement.ChainDepth,
 	}
 }

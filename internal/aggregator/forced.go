@@ -28,13 +28,12 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 	if err := audit.CheckForceRequest(a.identity, request); err != nil {
 		return nil, err
 	}
-	hasOperation := false
-	if request.Version > 0 {
-		holder, err := a.log.FindWrite(request.Key, request.Version)
-		hasOperation = err == nil && holder.Entry.Write.Tombstone && holder.Entry.Write.OperationID == request.OperationID
+	findHolder := func() *protocol.Write {
+		holder, _ := a.log.FindWrite(request.Key, request.Version) // Its entry has no write after an error.
+		return holder.Entry.Write
 	}
 	err = a.receiptQueue.runInSharedStep(a, func(core *audit.Core) (err error) {
-		response, err = core.Force(request, hasOperation)
+		response, err = core.Force(request, findHolder)
 		return err
 	})
 	return response, err

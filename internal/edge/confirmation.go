@@ -33,9 +33,7 @@ func (c *confirmationCache) addConfirmation(confirmation *protocol.Confirmation)
 	}
 	c.cosignatures = make([]protocol.Cosignature, len(confirmation.Cosignatures))
 	for index, compact := range confirmation.Cosignatures {
-		c.cosignatures[index] = protocol.Cosignature{
-			ConfigurationSequence: confirmation.ConfigurationSequence, Member: compact.Member, Head: protocol.TreeHead{Size: compact.Size}, Signature: compact.Signature,
-		}
+		c.cosignatures[index] = compact.Expand(confirmation.ConfigurationSequence, protocol.TreeHead{Size: compact.Size})
 	}
 }
 

@@ -114,8 +114,8 @@ func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoin
 }
 
 // stopCosigning gives the retirement of log to group 0 of each of its configurations. It returns the verified
-// answers, each once for every configuration that has its signer in group 0, their pending deletions, and the failures of the other members.
-func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]memberHead, []protocol.Write, []error) {
+// answers, each once for every configuration that has its signer in group 0, their responses, and the failures of the other members.
+func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) ([]memberHead, map[protocol.PublicKey]*protocol.RetireResponse, []error) {
 	sealed := m.retirement.Seal(m.remote.Genesis.ID(), log.ID, m.OwnerKey)
 	request, identity := protocol.Layout(func(c *wire.Codec) { c.Fixed(sealed) }), protocol.NewLog(log.Descriptor(), nil)
 	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
@@ -126,7 +126,7 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 		time.AfterFunc(tieBreakTimeout, cancel)
 	}
 	members := mirror.ListAggregators(log.Configurations)
-	problems, deletions := make([]error, len(members)), make([][]protocol.Write, len(members))
+	problems, responses := make([]error, len(members)), make([]*protocol.RetireResponse, len(members))
 	for index, member := range members {
 		calls.Go(func() {
 			_ = wait.Until(ctx, retryInterval, func() (bool, error) { // problems has the cause of a timeout.
@@ -141,7 +141,7 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 					}
 					return false, nil
 				}
-				if problems[index], deletions[index] = nil, last.Deletions; last.IsUncertain {
+				if problems[index], responses[index] = nil, &last; last.IsUncertain {
 					problems[index] = fmt.Errorf("%s: %w", member.URL, errUncertain)
 				}
 				all := setMemberHead(&heads, log.Configurations, member, memberHead{protocol.LastHead{Head: last.Head}, last.IsUncertain})
@@ -155,7 +155,13 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 		})
 	}
 	calls.Wait()
-	return heads.Load(), slices.Concat(deletions...), problems
+	responsesByMember := map[protocol.PublicKey]*protocol.RetireResponse{}
+	for index, response := range responses {
+		if response != nil {
+			responsesByMember[members[index].PublicKey] = response
+		}
+	}
+	return heads.Load(), responsesByMember, problems
 }
 
 // setMemberHead replaces the head of member under each of configurations that has it in group 0, and returns all heads.

@@ -1,11 +1,9 @@
 package migration
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -22,19 +20,30 @@ func TestMigrationDropsPutsAfterAWithheldRevocation(t *testing.T) {
 	revocation := log.NewWrite("owner", protocol.RegistrationPrefix+"thief", nil)
 	revocation.Version, revocation.IsForced = revocation.Version+1000, true
 	log.SignWrite(revocation, ownerKey)
+	log.AppendWrite(log.NewWrite("thief", "thief/confirmed", []byte{}))
+	pending := []protocol.PendingDeletion{{Write: *revocation, WithheldSize: log.Size()}}
 	log.AppendWrite(log.NewWrite("thief", "thief/late", []byte{}))
-
-	state := newReplayedState(base, base.GetHead())
-	page, err := follow.NewPage(state.saved.Size, listEntries(log, state.saved.Size))
+	log.AppendWrite(log.NewWrite("thief", "thief/confirmed", nil))
+	log.AppendWrite(log.NewWrite("owner", "other", []byte{}))
+	page, err := follow.NewPage(base.GetHead().Size, listEntries(log, base.GetHead().Size))
 	expectNoError(t, err)
-	expectNoError(t, state.replayUnsaved([]rankedBranch{{branch{page}, page.End.Size}}))
-	expectNoError(t, state.applyPendingDeletions([]protocol.Write{*revocation}))
-	if registration, err := state.ReadRecord(revocation.Key); err != nil || !registration.Tombstone {
-		t.Fatalf("the registration is %+v with error %v; expected the revocation", registration, err)
+
+	// With fewer than 2f+1 such members, the others may have confirmed the put.
+	for statingCount, keepsLateWrites := range map[int]bool{2: true, 3: false} {
+		configurations, responses := []protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, map[protocol.PublicKey]*protocol.RetireResponse{}
+		for index, member := range configurations[0].AggregatorGroups[0] {
+			if responses[member.PublicKey] = (&protocol.RetireResponse{LastHead: protocol.LastHead{Head: page.End}}); index < statingCount {
+				responses[member.PublicKey].Deletions = pending
+			}
+		}
+		state := newReplayedState(base, base.GetHead())
+		state.withheldSizes = findWithheldSizes(configurations, responses)
+		expectNoError(t, state.replayUnsaved([]rankedBranch{{branch{page}, page.End.Size}}))
+		expectNoError(t, state.applyPendingDeletions(responses))
+		for key, isExpected := range map[string]bool{revocation.Key: false, "thief/late": keepsLateWrites, "thief/confirmed": !keepsLateWrites, "other": true} {
+			if record, err := state.ReadRecord(key); err != nil || (record != nil && !record.Tombstone) != isExpected {
+				t.Errorf("with %d members, key %q has record %+v and error %v; expected a value: %t", statingCount, key, record, err, isExpected)
+			}
+		}
 	}
-	record, err := state.ReadRecord("thief/late")
-	if expectNoError(t, err); record != nil && !record.Tombstone {
-		err = fmt.Errorf("the successor has version %d of the unconfirmed put", record.Version)
-	}
-	testutil.ExpectFailure(t, err)
 }

@@ -209,12 +209,13 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 		m.Mirror.Logger.Warn("no server answers, so the successor lacks any unconfirmed writes that only the servers have; their writers submit them again")
 	}
 	signedSize = max(signedSize, log.Progress.Saved.Size)
-	lastHeads, deletions, problems := m.stopCosigning(ctx, &log)
+	lastHeads, responses, problems := m.stopCosigning(ctx, &log)
 	if !hasQuorum(log.Configurations, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
+		state.withheldSizes = findWithheldSizes(log.Configurations, responses)
 		state, err = replayWithValues(ctx, network, state, branches)
 	}
 	if err == nil {
@@ -224,7 +225,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 		err = m.resolveConflicts(state)
 	}
 	if err == nil {
-		err = state.applyPendingDeletions(deletions)
+		err = state.applyPendingDeletions(responses)
 	}
 	if err != nil {
 		return nil, errors.Join(err, errors.Join(problems...))

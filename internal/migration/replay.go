@@ -24,7 +24,8 @@ const (
 	// OutcomeValueMissing is the key's latest write and may have been confirmed, but no one provided
 	// its value. The key is deleted, because its earlier value must not be served as current.
 	OutcomeValueMissing Outcome = "value_missing"
-	// OutcomeDropped was never confirmed, and no one provided the latest value of its key. Its writer submits it again.
+	// OutcomeDropped was never confirmed, and no one provided the latest value of its key, or the provider
+	// appended it while it withheld a forced deletion of that key or its publisher. Its writer submits it again.
 	OutcomeDropped Outcome = "dropped"
 	// OutcomeConflict is of a key that has different writes on two branches, either of which may have been confirmed. The key is deleted.
 	OutcomeConflict Outcome = "conflict"
@@ -57,6 +58,8 @@ type replayedState struct {
 	conflicts map[string]uint64
 	// unconfirmedKeys are those whose record is a write that was never confirmed. The replay skips such puts of droppedKeys.
 	unconfirmedKeys, droppedKeys map[string]bool
+	// withheldSizes is the result of findWithheldSizes.
+	withheldSizes map[string]uint64
 	// hasAllValues spares completeValues a second pass over every value.
 	hasAllValues bool
 	// isTrial says that the log is not retired yet.
@@ -129,7 +132,7 @@ func (s *replayedState) replayUnsaved(branches []rankedBranch) (err error) {
 func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
 	previousWrites := map[string]protocol.Hash{}
 	return func(page *follow.Page) error {
-		return s.ApplyBranchPage(s.dropPuts(page), previousWrites, func(index uint64, write *protocol.Write, violation string) {
+		return s.ApplyBranchPage(s.dropWrites(page, s.droppedKeys), previousWrites, func(index uint64, write *protocol.Write, violation string) {
 			if s.addLaterWrite(index, write, violation); violation == "" {
 				s.unconfirmedKeys[write.Key] = true
 			}
@@ -137,15 +140,15 @@ func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
 	}
 }
 
-// dropPuts returns page with empty entries in place of the puts of droppedKeys.
-func (s *replayedState) dropPuts(page *follow.Page) *follow.Page {
-	if len(s.droppedKeys) == 0 {
+// dropWrites returns page with empty entries in place of the puts of droppedKeys, and of the writes behind a withheld deletion.
+func (s *replayedState) dropWrites(page *follow.Page, droppedKeys map[string]bool) *follow.Page {
+	if len(droppedKeys)+len(s.withheldSizes) == 0 {
 		return page
 	}
 	kept := *page
 	kept.Entries = slices.Clone(page.Entries)
 	for offset, write := range follow.DecodeWrites(page.Entries) {
-		if write != nil && !write.Tombstone && s.droppedKeys[write.Key] {
+		if write != nil && ((!write.Tombstone && droppedKeys[write.Key]) || s.isWithheld(page.Start.Size+uint64(offset), write)) {
 			if kept.Entries[offset] = nil; !s.listed[write.Hash()] {
 				s.addLaterWrite(page.Start.Size+uint64(offset), write, "")
 				s.laterWrites[len(s.laterWrites)-1].Outcome = OutcomeDropped
@@ -165,7 +168,7 @@ func (s *replayedState) markListed(page *follow.Page) error {
 }
 
 func (s *replayedState) replayPage(page *follow.Page) error {
-	return s.ApplyPage(page, s.addLaterWrite)
+	return s.ApplyPage(s.dropWrites(page, nil), s.addLaterWrite)
 }
 
 func (s *replayedState) addLaterWrite(index uint64, write *protocol.Write, violation string) {

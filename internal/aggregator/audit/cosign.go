@@ -53,7 +53,7 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
 		c.cosignedHeads[c.header.epoch] = head
-		state.latest = new(state.membership.Cosign(head, state.membership.Member, c.config.Key))
+		state.latest = new(state.membership.CosignWithMinReadSize(head, c.forced.minReadSize, state.membership.Member, c.config.Key))
 		c.confirmations.addMatched(*state.latest, c.header.epoch)
 	}
 	return state.latest, ""

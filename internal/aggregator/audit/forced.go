@@ -26,6 +26,8 @@ type pendingDeletion struct {
 	source protocol.PublicKey
 	// minSize is that of a log in which it was valid. A shorter log may only be too early for it.
 	minSize uint64
+	// withheldSize, unless it is 0, is the log's size when it became due. This node has cosigned no larger head since.
+	withheldSize uint64
 
 	dueMillis uint64 `sample:"-"`
 	// withheldMillis is the time in which the server has extended the log without it.
@@ -43,6 +45,7 @@ func (d *pendingDeletion) Code(c *wire.Codec) {
 	d.Write.Code(c)
 	d.source.Code(c)
 	c.Uint(&d.minSize)
+	c.Uint(&d.withheldSize)
 }
 
 func (d *pendingDeletion) makeKey() string { return makeKey(kindDeletion, 0, d.Hash()) }
@@ -53,10 +56,15 @@ type forcedDeletions struct {
 	pending []*pendingDeletion
 	// valid has those that are valid at the log's head. It is replaced, never modified.
 	valid []protocol.Write
+	// minReadSize is 0, or a size at which the log had made the latest due deletion invalid. A smaller view may lack that deletion.
+	minReadSize uint64
 	// checkedLog is the log at the last check.
 	checkedLog                                     LogStatus
 	growthMillis, nextCheckMillis, nextProbeMillis uint64
 }
+
+// Code implements wire.Message. Each pending deletion has its own key.
+func (f *forcedDeletions) Code(c *wire.Codec) { c.Uint(&f.minReadSize) }
 
 func (f *forcedDeletions) contains(deletion *protocol.Write) bool {
 	return slices.ContainsFunc(f.pending, func(held *pendingDeletion) bool { return !held.isDropped && held.Write == *deletion })
@@ -98,7 +106,7 @@ func (c *Core) readKeyState(key string) (protocol.KeyState, func(protocol.Write)
 		Version: record.GetVersion(), RegistrationVersion: registration.GetVersion(), IsTombstone: record != nil && record.Tombstone, WriteNonce: log.GetBinding().Nonce,
 	}
 	return state, func(deletion protocol.Write) error {
-		return log.CheckForcedDeletion(deletion, state.Version, registration)
+		return log.CheckForcedDeletion(deletion, record, registration)
 	}
 }
 
@@ -123,7 +131,8 @@ func isDeletionSigned(log *protocol.Log, deletion *protocol.Write) bool {
 }
 
 // Force answers a client's request, which has passed CheckForceRequest. A suspended member does so too.
-func (c *Core) Force(request *protocol.ForceRequest, hasOperation bool) (*protocol.ForceResponse, error) {
+// findHolder returns the write that holds the request's version, or nil if its entry is not retained.
+func (c *Core) Force(request *protocol.ForceRequest, findHolder func() *protocol.Write) (*protocol.ForceResponse, error) {
 	membership, err := c.GetMembership()
 	switch c.refreshLog(); {
 	case err != nil:
@@ -134,7 +143,11 @@ func (c *Core) Force(request *protocol.ForceRequest, hasOperation bool) (*protoc
 		return nil, protocol.Errorf(protocol.CodeNoSpace, "this aggregator's disk has less free space than its reserve")
 	}
 	state, checkDeletion := c.readKeyState(request.Key)
-	response := &protocol.ForceResponse{KeyState: state, HasOperation: hasOperation}
+	response := &protocol.ForceResponse{KeyState: state}
+	if 0 < request.Version && request.Version <= state.Version {
+		holder := findHolder()
+		response.HasOperation = holder == nil || holder.OperationID == request.OperationID
+	}
 	switch deletion := request.Deletion; {
 	case deletion == nil:
 		response.IsAcknowledged = slices.ContainsFunc(c.forced.valid, func(held protocol.Write) bool { return held.Key == request.Key })
@@ -203,6 +216,7 @@ func (c *Core) updateDeletions() {
 	if hasChanged && (c.nowMillis >= forced.nextCheckMillis || c.cosigner.latest == nil) {
 		c.checkDeletions()
 	}
+	c.updateWithheldSizes()
 	forced.pending = slices.DeleteFunc(forced.pending, func(held *pendingDeletion) bool {
 		// A head that is not confirmed may be on a branch that the log abandons.
 		if size := held.invalidHead.Size; !held.isDropped && size > 0 && size <= c.confirmations.getConfirmedSize() {
@@ -233,12 +247,32 @@ func (c *Core) checkDeletions() {
 			forced.valid = append(forced.valid, held.Write)
 		} else if held.invalidHead.Size == 0 && c.log.Size >= held.minSize {
 			held.invalidHead = c.getLastHead() // The log may have grown since c.log.
+			if c.nowMillis >= held.dueMillis {
+				forced.minReadSize = held.invalidHead.Size
+				c.putValue(string(kindMinReadSize), forced)
+			}
+		}
+	}
+}
+
+// updateWithheldSizes needs a log that contains every head which this node has cosigned.
+func (c *Core) updateWithheldSizes() {
+	for _, held := range c.forced.pending {
+		size := uint64(0)
+		if held.isValid && c.nowMillis >= held.dueMillis {
+			if size = held.withheldSize; size == 0 && c.cosigner.hasCaughtUp {
+				size = c.getLastHead().Size
+			}
+		}
+		if size != held.withheldSize && !held.isDropped {
+			held.withheldSize = size
+			c.putValue(held.makeKey(), held)
 		}
 	}
 }
 
 // findDueKey returns the key of the oldest deletion that suspends cosigning, or "". Once the log has applied it, the
-// earlier heads may be cosigned too: more than a window of them may precede it, and their reads began before it applied.
+// earlier heads may be cosigned too, because more than a window of them may precede it. minReadSize excludes their reads.
 func (c *Core) findDueKey() string {
 	for _, held := range c.forced.pending {
 		if held.isValid && c.nowMillis >= held.dueMillis {

@@ -1,15 +1,15 @@
 package audit_test
 
 import (
-	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/client/enforcement"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -54,7 +54,7 @@ func (c *cluster) forceDeletion(m *member, deletion *protocol.Write) (isAcknowle
 	if audit.CheckForceRequest(c.identity, request) != nil {
 		return false
 	}
-	response, err := m.core.Force(request, false)
+	response, err := m.core.Force(request, nil)
 	c.applyEffects(m)
 	return err == nil && response.IsAcknowledged
 }
@@ -167,19 +167,61 @@ func TestPublishersAndPeersLeaveSlotsForOthers(t *testing.T) {
 	}
 }
 
-func TestForcedCopyDoesNotReplaceAPutAboveItsOrdinaryDeletion(t *testing.T) {
-	c := newFormat2Cluster(t)
-	forced, ordinary := c.signForcedDeletion("p0", "p0/key", 1000), c.server.NewWrite("p0", "p0/key", nil)
-	ordinary.OperationID = forced.OperationID
+// signBothForms returns the forced and the ordinary form of one deletion of p0/key. The client's core signs the former.
+func (c *cluster) signBothForms() (forced, ordinary *protocol.Write) {
+	ordinary = c.server.NewWrite("p0", "p0/key", nil)
+	ordinary.OperationID = protocol.OperationID{1}
 	c.server.SignWrite(ordinary, protocoltest.NewKey("p0"))
-	c.server.AppendWrite(ordinary)
-	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("a put by a client that has read the tombstone")))
-	c.runCosignedBlocks(2, true)
-	var err error
-	if c.forceDeletion(c.members[0], forced) {
-		err = errors.New("a member enforces a deletion whose operation has applied, over a later put")
+	deletion := enforcement.Deletion{
+		Log: c.identity, Key: ordinary.Key, SigningKey: protocoltest.NewKey("p0"), OperationID: ordinary.OperationID, Random: rand.New(rand.NewPCG(1, 2)),
 	}
-	testutil.ExpectFailure(t, err)
+	state := enforcement.Ordinary{Version: ordinary.Version, KnownVersion: ordinary.Version - 1}
+	var responses []protocol.ForceResponse
+	for _, m := range c.members {
+		response, err := m.core.Force(deletion.NewRequest(protocol.Hash{}, state), nil)
+		c.requireNoError(err)
+		responses = append(responses, *response)
+	}
+	deletion.AddResponses(responses, 3, state)
+	return deletion.NewRequest(protocol.Hash{}, state).Deletion, ordinary
+}
+
+// appendChain appends count puts of p0/key, of which each but the first names its predecessor.
+func (c *cluster) appendChain(count int) {
+	for index := range count {
+		put := c.server.NewWrite("p0", "p0/key", []byte("put"))
+		if index > 0 {
+			put.SetPredecessor(c.server.Records[put.Key])
+			c.server.SignWrite(put, protocoltest.NewKey("p0"))
+		}
+		c.server.AppendWrite(put)
+	}
+	c.runCosignedBlocks(2, true)
+}
+
+func TestForcedCopyDoesNotReplaceAPutAboveItsOrdinaryDeletion(t *testing.T) {
+	for _, putCount := range []int{0, 1, 5} {
+		t.Run(fmt.Sprint(putCount), func(t *testing.T) {
+			c := newFormat2Cluster(t)
+			forced, ordinary := c.signBothForms()
+			c.server.AppendWrite(ordinary)
+			if c.appendChain(putCount); c.forceDeletion(c.members[0], forced) {
+				t.Errorf("a member enforces a deletion whose operation has applied, over %d later puts", putCount)
+			}
+		})
+	}
+}
+
+func TestForcedCopyReplacesTheChainThatTheProviderHasKept(t *testing.T) {
+	for _, putCount := range []int{0, 1, 5} {
+		t.Run(fmt.Sprint(putCount), func(t *testing.T) {
+			c := newFormat2Cluster(t)
+			forced, _ := c.signBothForms()
+			if c.appendChain(putCount); !c.forceDeletion(c.members[0], forced) {
+				t.Errorf("%d kept puts make the deletion invalid", putCount)
+			}
+		})
+	}
 }
 
 func TestReadDuringCensorshipIsNeverConfirmed(t *testing.T) {
@@ -192,14 +234,38 @@ func TestReadDuringCensorshipIsNeverConfirmed(t *testing.T) {
 	c.requireSuspension(c.members[0], audit.SuspensionWriteWithheld)
 	read := c.server.AppendTick(protocol.Hash{1})
 	c.applyForcedDeletion(*deletion)
+	c.runCosignedBlocks(4, true)
+	c.startMember(c.members[1])
 	c.runCosignedBlocks(2, true)
-	cosignature, suspension := c.members[0].core.Cosign()
-	if cosignature == nil {
-		t.Fatalf("suspension is %q after the deletion", suspension)
+	for index, m := range c.members {
+		if cosignature, suspension := m.core.Cosign(); cosignature == nil || cosignature.MinReadSize <= read.Size || cosignature.MinReadSize > cosignature.Head.Size {
+			t.Errorf("member %d has cosignature %+v and suspension %q; expected one that excludes the read of size %d", index, cosignature, suspension, read.Size)
+		}
 	}
-	var err error
-	if cosignature.Head.Size >= read.Size { // A cosignature states no least size, so it confirms every prefix.
-		err = errors.New("the cosignature after the deletion confirms a read of the deleted record during the suspension")
+}
+
+func TestPromptDeletionExcludesNoRead(t *testing.T) {
+	c := newFormat2Cluster(t)
+	deletion := c.signForcedDeletion("p0", "p0/key", 1000)
+	c.forceDeletion(c.members[0], deletion)
+	c.applyForcedDeletion(*deletion)
+	c.runCosignedBlocks(20, true)
+	if cosignature, _ := c.members[0].core.Cosign(); cosignature == nil || cosignature.MinReadSize != 0 {
+		t.Errorf("cosignature is %+v; expected one without a minimum read size", cosignature)
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestMemberStatesTheSizeFromWhichADeletionWasWithheld(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m := c.members[0]
+	c.forceDeletion(m, c.signForcedDeletion("owner", protocol.RegistrationPrefix+"p0", 1000))
+	c.runCosignedBlocks(12, true)
+	c.requireSuspension(m, audit.SuspensionWriteWithheld)
+	cosignedSize, laterSize := m.core.GetLastCosignature().Head.Size, c.server.AppendTick(protocol.Hash{}).Size
+	c.runCosignedBlocks(2, true)
+	c.startMember(m)
+	c.runCosignedBlocks(2, true)
+	if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize < cosignedSize || held[0].WithheldSize >= laterSize {
+		t.Errorf("deletions are %+v; expected one with a size from %d to below %d", held, cosignedSize, laterSize)
+	}
 }

@@ -31,7 +31,7 @@ func TestPendingDeletionsStopReadsAndFollowTheLastHead(t *testing.T) {
 	last, err := m.core.Retire(c.sealRetirement("owner"))
 	c.requireNoError(err)
 	response, signer := *last, c.genesis.Log.AggregatorGroups[0][0].PublicKey
-	if !slices.Equal(response.Deletions, deletions) {
+	if !slices.EqualFunc(response.Deletions, deletions, func(held protocol.PendingDeletion, expected protocol.Write) bool { return held.Write == expected }) {
 		t.Fatalf("the last head has the deletions %+v; expected %+v", response.Deletions, deletions)
 	}
 	c.requireNoError(response.VerifySigner(c.genesis.ID(), c.identity, signer))

@@ -55,10 +55,10 @@ func (c *Core) Retire(sealed []byte) (*protocol.RetireResponse, error) {
 
 // ListUnconfirmedDeletions returns the forced deletions that the last head signs. It includes those that the log has applied
 // without a confirmation, because a migration may prefer another branch.
-func (c *Core) ListUnconfirmedDeletions() (deletions []protocol.Write) {
+func (c *Core) ListUnconfirmedDeletions() (deletions []protocol.PendingDeletion) {
 	for _, held := range c.forced.pending {
 		if !held.isDropped {
-			deletions = append(deletions, held.Write)
+			deletions = append(deletions, protocol.PendingDeletion{Write: held.Write, WithheldSize: held.withheldSize})
 		}
 	}
 	return deletions
@@ -76,9 +76,7 @@ func (c *Core) requestLastConfirmation() {
 func (c *Core) AddConfirmation(confirmation *protocol.Confirmation) {
 	for _, compact := range confirmation.Cosignatures {
 		if head, err := c.config.Log.HeadAt(max(1, compact.Size)); c.checkLogError(err) {
-			c.confirmations.receiveCosignature(protocol.Cosignature{
-				ConfigurationSequence: confirmation.ConfigurationSequence, Member: compact.Member, Head: head, Signature: compact.Signature,
-			}, c.nowMillis)
+			c.confirmations.receiveCosignature(compact.Expand(confirmation.ConfigurationSequence, head), c.nowMillis)
 		}
 	}
 }

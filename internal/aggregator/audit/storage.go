@@ -19,6 +19,7 @@ const (
 	kindDeletion     = 'd'
 	kindHeader       = 'h'
 	kindHandover     = 'k'
+	kindMinReadSize = 'm'
 	kindNewDisk      = 'n'
 	kindCosignatures = 'q'
 	kindSegment      = 's'
@@ -142,6 +143,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = appendNew(&c.evidence)
 	case kindDeletion:
 		value = appendNew(&c.forced.pending)
+	case kindMinReadSize:
+		value = &c.forced
 	case kindSegment:
 		value = appendNew(&c.segments)
 	case kindStartVotes, kindOverflowView, kindReceipt, kindLastHeight:

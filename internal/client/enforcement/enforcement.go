@@ -24,7 +24,7 @@ const (
 	Signed
 	// Acknowledged is held by 2f+1 members, so no quorum cosigns for long without it.
 	Acknowledged
-	// Finished has applied, or needs no enforcement: the key is deleted or absent, or the log has entry format 1.
+	// Finished has applied in either form, or needs no enforcement: the key is deleted or absent, or the log has entry format 1.
 	Finished
 )
 
@@ -37,15 +37,29 @@ type Deletion struct {
 	// OperationID is that of the ordinary deletion.
 	OperationID protocol.OperationID
 	Random      *rand.Rand
+	// IsResent says that the call has ended, so the deletion must not replace a record that the outbox does not know.
+	IsResent bool
 
 	State State
 	// write is nil until it is first signed. Its version then stays, so that at most one of its copies applies.
 	write *protocol.Write
+	// requested is the ordinary deletion at the latest request.
+	requested Ordinary
 }
 
-// NewRequest returns the next request. signedVersion is that of the ordinary deletion, or 0.
-func (d *Deletion) NewRequest(nonce protocol.Hash, signedVersion uint64) *protocol.ForceRequest {
-	return &protocol.ForceRequest{Log: d.Log.ID, Nonce: nonce, Key: d.Key, Version: signedVersion, OperationID: d.OperationID, Deletion: d.write}
+// Ordinary is the state of the ordinary deletion. It is zero if that is not signed.
+type Ordinary struct {
+	// Version is that of its signature. It has not applied with another, and gets none up to KnownVersion.
+	Version, KnownVersion uint64
+}
+
+// GetVersion returns the version of the forced deletion, or 0 if that is not signed.
+func (d *Deletion) GetVersion() uint64 { return d.write.GetVersion() }
+
+// NewRequest returns the next request.
+func (d *Deletion) NewRequest(nonce protocol.Hash, ordinary Ordinary) *protocol.ForceRequest {
+	d.requested = ordinary
+	return &protocol.ForceRequest{Log: d.Log.ID, Nonce: nonce, Key: d.Key, Version: ordinary.Version, OperationID: d.OperationID, Deletion: d.write}
 }
 
 func countResponses(responses []protocol.ForceResponse, matches func(*protocol.ForceResponse) bool) (count int) {
@@ -59,9 +73,10 @@ func countResponses(responses []protocol.ForceResponse, matches func(*protocol.F
 
 func (d *Deletion) isFinishedAt(response *protocol.ForceResponse) bool {
 	if d.write != nil {
-		return response.Version >= d.write.Version
+		return response.HasOperation || response.Version >= d.write.Version
 	}
-	return response.Version == 0 || response.IsTombstone || response.HasOperation || !(protocol.Binding{Nonce: response.WriteNonce}).HasFormat2()
+	return response.HasOperation || (d.IsResent && response.Version > d.requested.KnownVersion) ||
+		response.Version == 0 || response.IsTombstone || !(protocol.Binding{Nonce: response.WriteNonce}).HasFormat2()
 }
 
 func (d *Deletion) isEnforcedAt(response *protocol.ForceResponse) bool {
@@ -80,14 +95,15 @@ func IsPending(responses []protocol.ForceResponse, quorum int) bool {
 	return holderCount > 0 && len(responses)-holderCount < quorum
 }
 
-// AddResponses takes those of distinct members to the latest request. It reports whether the next request has a new signature.
-func (d *Deletion) AddResponses(responses []protocol.ForceResponse, quorum int) (isSigned bool) {
+// AddResponses takes those of distinct members to the latest request, and the present state of the ordinary deletion.
+// It reports whether the next request has a new signature.
+func (d *Deletion) AddResponses(responses []protocol.ForceResponse, quorum int, ordinary Ordinary) (isSigned bool) {
 	switch {
 	case countResponses(responses, d.isFinishedAt) >= quorum:
 		d.State = Finished
 	case countResponses(responses, d.isEnforcedAt) >= quorum:
 		d.State = Acknowledged
-	case len(responses) >= quorum && d.State != Acknowledged:
+	case len(responses) >= quorum && ordinary.Version == d.requested.Version: // The responses say nothing about another version.
 		return d.signWrite(responses, quorum)
 	}
 	return false
@@ -112,10 +128,22 @@ func (d *Deletion) signWrite(responses []protocol.ForceResponse, quorum int) (is
 	if d.write == nil {
 		write.Version = protocol.SelectForcedVersion(version, d.Random)
 	}
+	// The ordinary deletion cannot get a version that a member's log has passed without it.
+	passedVersion := selectClaim(func(r *protocol.ForceResponse) uint64 {
+		if r.HasOperation || d.IsResent {
+			return 0
+		}
+		return r.Version
+	})
+	if write.MaxChainStart = max(passedVersion, d.requested.KnownVersion) + 1; d.write != nil {
+		write.MaxChainStart = max(write.MaxChainStart, d.write.MaxChainStart)
+	}
 	if !d.IsOwner {
 		write.RegistrationVersion = selectClaim(func(r *protocol.ForceResponse) uint64 { return r.RegistrationVersion })
 	}
 	d.Log.SignBoundWrite(write, d.SigningKey)
-	isSigned, d.write, d.State = d.write == nil || *d.write != *write, write, Signed
+	if isSigned = d.write == nil || *d.write != *write; isSigned {
+		d.write, d.State = write, Signed
+	}
 	return isSigned
 }

@@ -155,6 +155,7 @@ func (o *Outbox) createWrite(t *task) {
 	t.write = &write{value: t.Value, task: t}
 	t.write.Record = Record{
 		Sequence: o.nextSequence, State: Pending, ValueBytes: uint64(len(t.Value)), IsUnconditional: !t.IsConditional, IsReplacement: t.call.cancellation != nil,
+HasForcedCopy: t.forcedVersion > 0,
 		Write: protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
 	}
 	t.write.Write.RegistrationVersion, _ = o.findRegistration(t.Key)
@@ -169,12 +170,16 @@ func (o *Outbox) createWrite(t *task) {
 func (e DeletionForced) apply(o *Outbox) {
 	queue := o.changeQueue(e.Key)
 	for _, t := range queue.waiting {
-		t.RecordForcedDeletion()
+		t.RecordForcedDeletion(e)
 	}
 	for _, pending := range queue.pending {
 		if pending.task != nil {
-			pending.task.RecordForcedDeletion()
+			pending.task.RecordForcedDeletion(e)
 		}
+	}
+	if deletion := o.writesByID[e.OperationID]; deletion != nil && (deletion.isActive() || deletion.IsStopped) {
+		deletion.HasForcedCopy = true
+		o.markDirty(deletion)
 	}
 }
 

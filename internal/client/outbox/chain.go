@@ -88,7 +88,8 @@ func (o *Outbox) prepareSend(c *call, queue *keyQueue, index int) {
 	next.sender, next.sentWrite, next.link = c, next.Write, chainLink{id: o.sentCount}
 	if index > 0 {
 		previous := queue.pending[index-1]
-		next.sentWrite.Predecessor, next.link.previousID = previous.sentWrite.Hash(), previous.link.id
+		next.sentWrite.SetPredecessor(&previous.sentWrite)
+next.link.previousID = previous.link.id
 		o.config.Sign(&next.sentWrite)
 		next.ChainedVersions.add(next.Write.Version)
 		o.markDirty(next)

@@ -36,10 +36,15 @@ type Mutation struct {
 	ExpectedVersion uint64
 	// precedesForcedDeletion forbids a version above the known one, whose holder may be that deletion.
 	precedesForcedDeletion bool
+	// forcedVersion is that of the deletion's forced copy, or 0 if it has none that can apply.
+	forcedVersion uint64
 }
 
-// RecordForcedDeletion takes the fact that the client forces a later deletion of the key. Only an unconditional put could undo that.
-func (m *Mutation) RecordForcedDeletion() {
+// RecordForcedDeletion takes the fact that the client forces m, or a later deletion of the key. Only an unconditional put could undo that.
+func (m *Mutation) RecordForcedDeletion(forced DeletionForced) {
+	if m.OperationID == forced.OperationID {
+		m.forcedVersion = forced.Version
+	}
 	m.precedesForcedDeletion = !m.ValueHash.IsZero() && !m.IsConditional
 }
 
@@ -152,7 +157,12 @@ type VersionRead struct {
 type ClockSuspended struct{}
 
 // DeletionForced says that the client is about to force a deletion of Key, which follows every open put of that key.
-type DeletionForced struct{ Key string }
+type DeletionForced struct {
+Key string
+// OperationID is that of both forms of the deletion, and Version that of the forced one.
+OperationID protocol.OperationID
+Version uint64
+}
 
 // OperationsConfirmed says that every operation up to that number is confirmed.
 type OperationsConfirmed struct{ Operation uint64 }

@@ -183,6 +183,9 @@ func (o *Outbox) recordTakenVersion(queue *keyQueue, version uint64) {
 	for _, own := range queue.listUnresolved() {
 		if own.Write.Version == version && !own.IsQueued {
 			own.IsQueued, own.Problem = true, newConflictError(queue.key, version)
+			if own.task != nil && own.task.forcedVersion == version {
+				own.task.forcedVersion, own.HasForcedCopy = 0, false
+			}
 		}
 		switch {
 		case own.IsStopped || !own.ChainedVersions.isEmpty():

@@ -177,6 +177,10 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 				o.stopWrite(next, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, next.Write.Version-1))
 				continue
 			}
+			// Above its forced copy, a deletion could apply twice. It counts as sent with that version, so only the holder of that lets it pass.
+			if t := next.task; t != nil && 0 < t.forcedVersion && t.forcedVersion <= version {
+				version, next.IsQueued = t.forcedVersion, false
+			}
 			next.Write.Version, next.Write.Signature, next.IsConfirmed, next.PreviousReceipt = version, protocol.Signature{}, false, Receipt{}
 			o.signIfPossible(next)
 			o.setState(next, Pending, nil)
@@ -189,7 +193,7 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 	wasListed, hasCaller := stopped.State == Withdrawn, stopped.task != nil
 	switch isDecided := !stopped.mayApply() && stopped.CopyVersions.isEmpty(); {
-	case isDecided && stopped.HasMissingHolder:
+	case isDecided && (stopped.HasMissingHolder || stopped.HasForcedCopy):
 		o.setState(stopped, Superseded, stopped.Problem)
 		o.detachWrite(stopped, stopped.Problem)
 	case isDecided:
@@ -217,7 +221,8 @@ func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pendin
 
 func (o *Outbox) signIfPossible(pending *write) {
 	if !pending.isSigned() && o.canSign(pending) {
-		pending.Write.Predecessor, pending.Write.IsForced, pending.Write.ReplacedVersion = protocol.Hash{}, false, 0
+		pending.Write.Predecessor, pending.Write.ChainDepth = protocol.Hash{}, 0
+pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
 		o.config.Sign(&pending.Write)
 	}
 }

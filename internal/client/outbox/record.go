@@ -106,6 +106,8 @@ type Record struct {
 	ChainedVersions VersionRange `sample:"-"`
 	// HasMissingHolder says that no node retains the entry of a version that the write may hold.
 	HasMissingHolder bool `sample:"-"`
+	// HasForcedCopy says that the aggregators may enforce the deletion, so it can apply although its own signature cannot.
+	HasForcedCopy bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -127,7 +129,7 @@ func (r *Record) codeState(c *wire.Codec) {
 	hasChainedVersions := !r.ChainedVersions.isEmpty()
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
-		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {

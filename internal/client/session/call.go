@@ -31,6 +31,9 @@ func (p Policy) Validate() error {
 	return nil
 }
 
+// ErrReadOutdated says that a read must be repeated, because its view may lack a forced deletion that was overdue when it started.
+var ErrReadOutdated = errors.New("the view of the read precedes an overdue forced deletion")
+
 // Call is one request to the server. The driver sends it, passes the response to VerifyRead,
 // VerifyWrite or Reject, and then passes the call to Core.ReceiveResponse.
 type Call struct {
@@ -61,6 +64,7 @@ type Call struct {
 	checkpoint        protocol.Checkpoint
 	frontier          []protocol.Hash
 	hasConfirmation   bool
+	minReadSize uint64
 	confirmedSequence uint64
 	keepsReceipts     bool
 	receipts          [][]byte
@@ -151,7 +155,7 @@ func (c *Core) ReceiveResponse(now time.Duration, call *Call) error {
 	c.state.Views = c.state.Views.extend(call.Views.Checkpoints, call.checkpoint, call.frontier)
 	if call.hasConfirmation && !c.confirmation.isAwaitingFirstStatus && c.log.isCosigning(call.confirmedSequence) {
 		c.establishSession(now, call.origin)
-		c.confirmViews(now, call.checkpoint.TreeHead, call.Views.Checkpoints)
+		c.confirmViews(now, call.checkpoint.TreeHead, call.Views.Checkpoints, call.minReadSize)
 	} else {
 		c.startSteps(now, call)
 	}
@@ -167,7 +171,7 @@ func (c *Core) startSteps(now time.Duration, call *Call) {
 	if call.hasConfirmation {
 		call.view.step = stepProvider
 		c.FinishConfirmationQuery(now, &ConfirmationQuery{
-			Log: call.Log, View: call.checkpoint.TreeHead, view: call.view, isConfirmed: true, confirmedSequence: call.confirmedSequence,
+			Log: call.Log, View: call.checkpoint.TreeHead, view: call.view, isConfirmed: true, confirmedSequence: call.confirmedSequence, minReadSize: call.minReadSize,
 		})
 		return
 	}
@@ -212,6 +216,8 @@ func (c *Core) finishCall(call *Call) bool {
 	case call.Err != nil:
 	case c.confirmation.isAwaitingFirstStatus:
 		return false
+	case !call.isWrite && call.checkpoint.Size < call.minReadSize:
+		call.Err = ErrReadOutdated
 	case view == nil || view.step == stepConfirmed:
 		call.IsConfirmed = true
 	case view.step != stepEnded && c.mustWait(call):

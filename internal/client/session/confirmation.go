@@ -134,14 +134,19 @@ func (c *Core) replaceView(view, replacement *pendingView) {
 	}
 }
 
-// confirmViews records that head, which extends prefixes, is confirmed.
-func (c *Core) confirmViews(now time.Duration, head protocol.TreeHead, prefixes []protocol.Checkpoint) {
+// confirmViews records that head, which extends prefixes, is confirmed by cosignatures with minReadSize.
+func (c *Core) confirmViews(now time.Duration, head protocol.TreeHead, prefixes []protocol.Checkpoint, minReadSize uint64) {
 	c.confirmation.lacksQuorum = false
 	isConfirmed := func(other protocol.TreeHead) bool { return other == head || containsHead(prefixes, other) }
 	for _, view := range c.confirmation.views {
 		if isConfirmed(view.checkpoint.TreeHead) || isConfirmed(view.extension) {
 			view.step = stepConfirmed
 			c.establishSession(now, view.origin)
+		}
+	}
+	for _, call := range c.calls {
+		if call.view != nil && call.view.step == stepConfirmed {
+			call.minReadSize = max(call.minReadSize, minReadSize)
 		}
 	}
 	c.pruneConfirmedViews(head)
@@ -276,7 +281,7 @@ func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQue
 		return
 	}
 	if query.isConfirmed && query.Log.ID == c.log.ID && c.log.isCosigning(query.confirmedSequence) {
-		c.confirmViews(now, query.View, nil)
+		c.confirmViews(now, query.View, nil, query.minReadSize)
 		return
 	}
 	if query.view != nil && query.view.step == stepProvider { // A retry has none, because the backoff decides when it asks the aggregators.

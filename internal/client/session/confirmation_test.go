@@ -27,6 +27,33 @@ func TestOnlyAQuorumOnAnExtensionConfirms(t *testing.T) {
 	expectEqual(t, "outcome on a branch", describeOutcome(h.readKey(session.PolicyWait, "key", 0, 1, 2)), "waiting")
 }
 
+func TestReadBelowTheMinReadSizeIsRepeated(t *testing.T) {
+	for name, confirmRead := range map[string]func(*harness) *session.Call{
+		"own confirmation": func(h *harness) *session.Call { return h.readKey(session.PolicyRequire, "key", 0, 1, 2) },
+		"later view": func(h *harness) *session.Call {
+			call := h.readKey(session.PolicyRequire, "key")
+			expectEqual(t, "the later read is confirmed", h.readKey(session.PolicyRequire, "key", 0, 1, 2).IsConfirmed, true)
+			return call
+		},
+		"report": func(h *harness) *session.Call {
+			call := h.readKey(session.PolicyRequire, "key")
+			request := h.takeReport()
+			answer := buildAnswer(request, protocol.ViewMatched)
+			answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2)
+			h.finishReport(request, answer)
+			return call
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, manualConfig)
+			h.readConfirmed()
+			h.minReadSize = h.log.Checkpoint().Size + 2
+			expectError(t, confirmRead(h).Err, session.ErrReadOutdated)
+			expectEqual(t, "the repeat is confirmed", h.readKey(session.PolicyRequire, "key", 0, 1, 2).IsConfirmed, true)
+		})
+	}
+}
+
 func TestFirstCallOfASessionTakesEveryStep(t *testing.T) {
 	for name, test := range map[string]struct {
 		answers             []protocol.ViewStatus

@@ -28,6 +28,8 @@ type harness struct {
 	now         time.Duration
 	requests    session.Effects
 	store       map[string][]byte
+	// minReadSize is that of the cosignatures of member 0.
+	minReadSize uint64
 }
 
 func newHarness(t *testing.T, config session.Config) *harness {
@@ -95,7 +97,8 @@ func getAggregatorKey(member int) *protocol.PrivateKey {
 func (h *harness) confirmView(view protocol.TreeHead, members ...int) *protocol.DetachedConfirmation {
 	var cosignatures []protocol.Cosignature
 	for _, member := range members {
-		cosignatures = append(cosignatures, h.getGenesisStatus().GetCosigners().Cosign(h.log.Checkpoint().TreeHead, member, getAggregatorKey(member)))
+		minReadSize := map[int]uint64{0: h.minReadSize}[member]
+		cosignatures = append(cosignatures, h.getGenesisStatus().GetCosigners().CosignWithMinReadSize(h.log.Checkpoint().TreeHead, minReadSize, member, getAggregatorKey(member)))
 	}
 	confirmation, err := protocol.NewDetachedConfirmation(view.Size, cosignatures, h.log.ReadNode)
 	expectError(h.t, err, nil)

@@ -10,11 +10,12 @@ type ConfirmationQuery struct {
 	view              *pendingView
 	isConfirmed       bool
 	confirmedSequence uint64
+	minReadSize uint64
 }
 
 // VerifyResponse reports whether the provider's response confirms the view.
 func (q *ConfirmationQuery) VerifyResponse(response *protocol.DetachedConfirmation) bool {
 	q.isConfirmed = response.View.Head() == q.View && q.Log.IsConfirmed(response.View, &response.Confirmation)
-	q.confirmedSequence = response.Confirmation.ConfigurationSequence
+	q.confirmedSequence, q.minReadSize = response.Confirmation.ConfigurationSequence, response.Confirmation.GetMinReadSize()
 	return q.isConfirmed
 }

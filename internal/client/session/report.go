@@ -26,10 +26,15 @@ type reportTally struct {
 	signed, matched, conflicting, keeping protocol.MemberSet
 	// cosigning have cosigned an extension of the view.
 	cosigning protocol.MemberSet
+	// minReadSize is the largest in their cosignatures.
+	minReadSize uint64
 }
 
 func (t *reportTally) addTally(other reportTally) {
-	*t = reportTally{t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping, t.cosigning | other.cosigning}
+	*t = reportTally{
+t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping,
+t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize),
+}
 }
 
 // hasHonestMember reports whether members has f+1.
@@ -113,7 +118,9 @@ func (r *ReportRequest) VerifyAnswer(answer *protocol.ReportAnswer) (result Repo
 		}
 		if acknowledgment.Confirmation != nil {
 			cosigning, _ := r.Cosigners.VerifyDetachedConfirmation(r.Message.View.TreeHead, acknowledgment.Confirmation)
-			result.cosigning |= cosigning
+			if result.cosigning |= cosigning; cosigning != 0 {
+result.minReadSize = max(result.minReadSize, acknowledgment.Confirmation.Confirmation.GetMinReadSize())
+}
 		}
 	}
 	result.hasEvidence = answer.Evidence != nil && !r.Message.OmitsEvidence && r.Cosigners.Log.VerifyEvidence(answer.Evidence) == nil

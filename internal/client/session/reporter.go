@@ -281,7 +281,7 @@ func (c *Core) TrustReport(now time.Duration, request *ReportRequest) {
 			sent.view.restartReport(now)
 		}
 	case sent.isConfirmed():
-		c.confirmViews(now, view.TreeHead, nil)
+		c.confirmViews(now, view.TreeHead, nil, sent.minReadSize)
 	default:
 		c.RecordViolation(fmt.Sprintf("more than f aggregators report that its checkpoint of size %d conflicts with its log", view.Size))
 		if containsHead(c.state.Views.checkpoints, view.TreeHead) { // The server could never extend it.

@@ -113,7 +113,7 @@ func (c *Call) acceptCheckpoint(checkpoint protocol.Checkpoint, frontier protoco
 	}
 	c.checkpoint, c.frontier, c.hasConfirmation = checkpoint, frontier.Hashes, c.Log.IsConfirmed(frontier, confirmation)
 	if c.hasConfirmation {
-		c.confirmedSequence = confirmation.ConfigurationSequence
+		c.confirmedSequence, c.minReadSize = confirmation.ConfigurationSequence, confirmation.GetMinReadSize()
 	}
 }
 

@@ -101,7 +101,7 @@ func (o *Overlay) findViolation(write *protocol.Write, isSigned bool, previousWr
 	if err != nil {
 		return "", err
 	}
-	if violation := log.CheckWrite(write, current.GetVersion(), current.Hash(), registration); violation != nil {
+	if violation := log.CheckTransition(write, current, registration); violation != nil {
 		return violation.Error(), nil
 	}
 	if previous, found := previousWrites[write.Key]; found && current != nil && current.Hash() != previous {

@@ -217,7 +217,7 @@ func (c *Core[Held]) findQuorumSize(group *protocol.Cosigners, getSize func(*str
 func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosignature) {
 	sequence := cosignature.ConfigurationSequence
 	index := slices.IndexFunc(c.groups, func(group *protocol.Cosigners) bool { return group.ConfigurationSequence == sequence })
-	if index < 0 || cosignature.Head.Size <= member.getCosignedSize(sequence) {
+	if index < 0 || cosignature.Head.Size <= member.getCosignedSize(sequence) || c.excludesHeldReads(member, cosignature) {
 		return
 	}
 	group := c.groups[index]
@@ -234,6 +234,14 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 	if next := c.selectQuorum(group); next != nil && c.addQuorum(next) {
 		c.sendAnnouncement()
 	}
+}
+
+// excludesHeldReads reports whether cosignature would make clients repeat reads that the other members can confirm.
+// An honest member raises its MinReadSize only after a suspension. If that has blocked the quorum, a head is overdue.
+func (c *Core[Held]) excludesHeldReads(member *stream, cosignature *protocol.Cosignature) bool {
+	size, count := cosignature.MinReadSize, len(member.cosignatures)
+	isRepeated := count > 0 && member.cosignatures[count-1].MinReadSize == size && size <= cosignature.Head.Size
+	return size > c.status.ConfirmedSize+1 && !isRepeated && len(c.quorums) > 0 && !c.IsOverdue()
 }
 
 // selectQuorum returns the quorum of group that confirms the most, on heads that are as close together as possible, or nil.

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
 )
 
-func TestLinearizerAllowsOneSkipForEachLateDeletion(t *testing.T) {
+func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 	const skipped = 400_000
 	newOperation := func(isWrite bool, version uint32, value byte, invoked, returned int) history.Operation {
 		return history.Operation{
@@ -15,6 +15,8 @@ func TestLinearizerAllowsOneSkipForEachLateDeletion(t *testing.T) {
 		}
 	}
 	put, late := newOperation(true, 1, 1, 1, 1), newOperation(true, 2, 0, 2, 6)
+	confirmed := late
+	late.Outcome = history.OutcomeUnknown
 	conflict := newOperation(true, 3, 2, 2, 6)
 	conflict.Outcome = history.OutcomeConflict
 	for name, test := range map[string]struct {
@@ -25,6 +27,10 @@ func TestLinearizerAllowsOneSkipForEachLateDeletion(t *testing.T) {
 		"put above it":             {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
 		"conflict within the skip": {[]history.Operation{put, conflict, newOperation(true, skipped, 0, 2, 6)}, true},
 		"read within the skip":     {[]history.Operation{put, newOperation(false, 3, 2, 2, 6), newOperation(true, skipped, 0, 2, 6)}, false},
+		"copy of a successful deletion": {[]history.Operation{put, confirmed, newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy of an observed deletion": {[]history.Operation{put, late, newOperation(false, 2, 0, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy over a later put": {[]history.Operation{put, late, newOperation(true, 3, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy over a kept put": {[]history.Operation{put, late, newOperation(true, 2, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, true},
 		"no deletion":              {[]history.Operation{put, newOperation(false, skipped, 0, 7, 7)}, false},
 		"prompt deletion":          {[]history.Operation{put, newOperation(true, 2, 0, 2, 2), newOperation(false, skipped, 0, 7, 7)}, false},
 		"value that nobody wrote":  {[]history.Operation{put, late, newOperation(false, skipped, 2, 7, 7)}, false},

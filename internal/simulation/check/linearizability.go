@@ -93,14 +93,14 @@ func (l *linearizer) checkKey(operations []row) {
 		if end = start; end > 0 {
 			lowerVersion = max(lowerVersion, operations[end-1].Version)
 		}
-		isSkipped := version > lowerVersion+minForcedSkip && len(forceable) > 0
+		isOwnSkip := slices.ContainsFunc(group, func(operation row) bool { return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second })
+		isSkipped := version > lowerVersion+minForcedSkip && (isOwnSkip || len(forceable) > 0)
 		isForced := isSkipped && !slices.ContainsFunc(group, func(operation row) bool {
 			return operation.IsOK() && (operation.IsWrite || operation.ValueDigest != 0)
 		})
 		isBelowSkip = isBelowSkip && !slices.ContainsFunc(group, func(operation row) bool { return operation.IsOK() })
 		l.checkVersion(group, version <= initialVersion || isForced || isBelowSkip)
-		if isSkipped {
-			isBelowSkip = true
+		if isBelowSkip = isBelowSkip || isSkipped; isSkipped && !isOwnSkip {
 			// The earliest deletions remain for the lower versions.
 			index := len(forceable) - 1
 			for index > 0 && l.findWitness(forceable[index].Invoked, forceable[index].Clock) != nil {
@@ -117,10 +117,33 @@ func (l *linearizer) checkKey(operations []row) {
 // minForcedSkip is less than any client's forced deletion skips.
 const minForcedSkip = protocol.MaxForcedSkip / 8
 
-// listForceableDeletions returns those that failed or took over a second, in order of invocation. Each may have skipped versions once.
+func isDeletion(operation row) bool { return operation.IsWrite && operation.ValueDigest == 0 }
+
+// listForceableDeletions returns those of unknown outcome, in order of invocation. Each may have skipped versions once, unless
+// it has applied with its own version: it is the only write of a version that a successful operation has read or followed.
 func listForceableDeletions(operations []row) (deletions []row) {
+	writeCounts, isObserved, lowerVersion := map[uint32]int{}, map[uint32]bool{}, uint32(0)
 	for _, operation := range operations {
-		if operation.IsWrite && operation.ValueDigest == 0 && (!operation.IsOK() || operation.Returned-operation.Invoked >= time.Second) {
+		if operation.IsWrite && operation.GetOutcome() != history.OutcomeConflict {
+			writeCounts[operation.Version]++
+		}
+		if !operation.IsOK() {
+			continue
+		}
+		version := operation.Version
+		if operation.IsWrite {
+			version--
+		}
+		if _, found := isObserved[version]; !found {
+			isObserved[version] = version <= lowerVersion+minForcedSkip
+		}
+		lowerVersion = operation.Version
+	}
+	hasApplied := func(deletion row) bool {
+		return deletion.Version > 0 && writeCounts[deletion.Version] == 1 && isObserved[deletion.Version]
+	}
+	for _, operation := range operations {
+		if isDeletion(operation) && !operation.IsOK() && operation.GetOutcome() != history.OutcomeConflict && !hasApplied(operation) {
 			deletions = append(deletions, operation)
 		}
 	}

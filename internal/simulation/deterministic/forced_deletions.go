@@ -62,6 +62,8 @@ type deleter struct {
 	*process
 	world    *world
 	running  *enforcement.Deletion
+	// ordinary is the other form of running. Only outside a censorship is it ever signed.
+	ordinary enforcement.Ordinary
 	isAsking bool
 	// acknowledged are the deletions that 2f+1 members have acknowledged.
 	acknowledged []acknowledgedDeletion
@@ -108,10 +110,32 @@ func (d *deleter) tick() {
 		random := w.drawHash()
 		d.running = &enforcement.Deletion{Log: w.identity, Key: recordKey, SigningKey: ownerKey, IsOwner: true, OperationID: protocol.OperationID(random[:]), Random: w.random}
 		w.mutations[protocol.HashBytes(d.running.OperationID[:])] = &mutation{startMillis: w.nowMillis}
+		// No write can pass this version, so the deletion stays valid under any load.
+		if d.ordinary = (enforcement.Ordinary{KnownVersion: 1 << 50}); !mode.isCensoring() && w.drawChance(0.5) {
+			d.signOrdinaryDeletion()
+		}
 	}
 	if d.running != nil && !d.isAsking {
 		d.askMembers()
 	}
+}
+
+// signOrdinaryDeletion lets the ordinary deletion reach the servers at about the time of the forced one, and another signer's put follow it.
+func (d *deleter) signOrdinaryDeletion() {
+	w := d.world
+	version := w.main.getRecord().GetVersion()
+	d.ordinary = enforcement.Ordinary{Version: version + 1, KnownVersion: version}
+	deletion := protocol.Write{Key: recordKey, Version: version + 1, Tombstone: true, OperationID: d.running.OperationID}
+	w.identity.SignWrite(&deletion, ownerKey)
+	writes := []protocol.WriteWithValue{{Write: deletion}}
+	if w.drawChance(0.5) {
+		writes = append(writes, w.newWrite(version+2)...)
+	}
+	w.countEvent("ordinary deletion beside a forced one")
+	r := drawElement(w.random, w.cluster.replicas...)
+	w.scheduleOn(r.process, w.drawBetween(1, 6*stepMillis), func() {
+		r.update(func() { r.sequencing.Submit(r.getNow(), nil, &sequencing.Submission{Writes: writes}) })
+	})
 }
 
 func (d *deleter) fillDisk(a *aggregator) {
@@ -128,7 +152,7 @@ func (d *deleter) fillDisk(a *aggregator) {
 // askMembers makes one round. The faulty member acknowledges anything and invents the key's state, and so the last correct one is not asked.
 func (d *deleter) askMembers() {
 	w, deletion := d.world, d.running
-	request := deletion.NewRequest(w.drawHash(), 0)
+	request := deletion.NewRequest(w.drawHash(), d.ordinary)
 	var responses []protocol.ForceResponse
 	for _, member := range w.observer.getFinal().getLog().Configurations[0].AggregatorGroups[0] {
 		a := w.findAggregator(member.PublicKey)
@@ -141,7 +165,7 @@ func (d *deleter) askMembers() {
 		}
 		call(w, d.process, a.process, func() (response *protocol.ForceResponse, isAnswered bool) {
 			var err error
-			return response, a.step(func() { response, err = a.core.Force(request, false) }) && err == nil
+			return response, a.step(func() { response, err = a.core.Force(request, func() *protocol.Write { return a.log.findHolder(request.Version) }) }) && err == nil
 		}, func(response *protocol.ForceResponse) {
 			// The key is live for a signer that repeats its deletions.
 			response.IsTombstone = false
@@ -150,8 +174,8 @@ func (d *deleter) askMembers() {
 	}
 	d.isAsking = true
 	w.scheduleOn(d.process, 4*stepMillis, func() {
-		if deletion.AddResponses(responses, aggregatorQuorum); deletion.State >= enforcement.Acknowledged {
-			if d.running = nil; request.Deletion != nil {
+		if deletion.AddResponses(responses, aggregatorQuorum, d.ordinary); deletion.State >= enforcement.Acknowledged {
+			if d.running = nil; request.Deletion != nil && request.Version == 0 {
 				d.recordAcknowledgment(request.Deletion.Version)
 			}
 		}
@@ -215,7 +239,11 @@ func (d *deleter) check() {
 	for ; d.checkedCount < len(w.confirmedOperations); d.checkedCount++ {
 		confirmed := w.confirmedOperations[d.checkedCount]
 		for _, deletion := range d.acknowledged {
-			if confirmed.startMillis > deletion.timeMillis+forcedDelayMillis && w.main.getRecord().GetVersion() < deletion.version && w.faults.lostAggregator == nil {
+			if confirmed.startMillis <= deletion.timeMillis+forcedDelayMillis || w.faults.lostAggregator != nil {
+				continue
+			} else if confirmed.isRead && !confirmed.servesWrite && confirmed.version < deletion.version {
+				w.failf(Confirmation, "a confirmed read of version %d started %d ms after 2f+1 members acknowledged its deletion", confirmed.version, confirmed.startMillis-deletion.timeMillis)
+			} else if w.main.getRecord().GetVersion() < deletion.version {
 				w.failf(Confirmation, "a call is confirmed %d ms after 2f+1 members acknowledged a deletion that the log lacks", confirmed.startMillis-deletion.timeMillis)
 			}
 		}
@@ -240,6 +268,16 @@ func (d *deleter) findMissingDeletion() string {
 		return "the log lacks an acknowledged forced deletion"
 	}
 	return ""
+}
+
+// findHolder returns nil if the copy lacks the entry that holds version.
+func (r *logCopy) findHolder(version uint64) *protocol.Write {
+	for index := r.firstHashSize; index < r.size; index++ {
+		if write := r.branch.entries[index].Write; write != nil && write.Key == recordKey && write.HoldsVersion(version) {
+			return write
+		}
+	}
+	return nil
 }
 
 // ReadRecord implements audit.Log.

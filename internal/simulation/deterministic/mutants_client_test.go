@@ -19,7 +19,7 @@ var clientMutants = map[string]mutant{
 	"write_is_retried_without_its_caller": {Saved, []patch{
 		{outboxPath + "history.go", "o.stopWrite(own, newConflictError(queue.key, version))", "o.reopenWrite(own, version, o.config.Log.Binding)"},
 	}},
-	"chained_write_names_no_predecessor": {Saved, []patch{{outboxPath + "chain.go", "previous.sentWrite.Hash(),", "protocol.Hash{},"}, {outboxPath + "chain.go", `import "slices"`, `import ("slices"; "github.com/tallyrod/tallyrod/protocol")`}}},
+	"chained_write_names_no_predecessor": {Saved, []patch{{outboxPath + "chain.go", "next.sentWrite.SetPredecessor(&previous.sentWrite)", ""}}},
 	"chained_signature_is_forgotten":     {Saved, []patch{{outboxPath + "chain.go", "next.ChainedVersions.add(next.Write.Version)", ""}}},
 }
 

@@ -3,7 +3,7 @@ package deterministic
 const forcedCorePath = "internal/aggregator/audit/forced.go"
 
 var forcingMutants = map[string]mutant{
-	"cosigns despite a due deletion":  {Confirmation, []patch{{forcedCorePath, "if held.isValid && c.nowMillis >= held.dueMillis {", "if false {"}}},
+	"cosigns despite a due deletion":  {Confirmation, []patch{{forcedCorePath, "\t\t\treturn held.Key\n", ""}}},
 	"deletion is not stored":          {Confirmation, []patch{{forcedCorePath, "c.putValue(added.makeKey(), added)", ""}}},
 	"recovered deletion is not due":   {Confirmation, []patch{{forcedCorePath, "isStarting := !c.cosigner.hasHandover", "isStarting := false"}}},
 	"peers' deletions are ignored":    {Confirmation, []patch{{forcedCorePath, "len(summary.Deletions) == 0 ||", "true ||"}}},
@@ -11,5 +11,9 @@ var forcingMutants = map[string]mutant{
 	"outage counts as withholding":    {NoGuess, []patch{{forcedCorePath, "held.withheldMillis >= ForcedDelayMillis", "c.nowMillis >= held.dueMillis"}}},
 	"peer's deletion is not verified": {Suspension, []patch{{forcedCorePath, "if !isDeletionSigned(c.config.Identity, &deletion) {", "if false {"}}},
 	"server submits no deletion":      {Suspension, []patch{{"internal/server/forcing/forcing.go", "if deletion.IsForced &&", "if false &&"}}},
+	"forced copy replaces its ordinary deletion": {Saved, []patch{{"protocol/forced.go", "current.OperationID == w.OperationID || ", ""}}},
+	"forced copy replaces a later put": {Saved, []patch{{"protocol/forced.go", " || current.Version > w.MaxChainStart+current.ChainDepth", ""}}},
+	"cosignature has no minimum read size": {Confirmation, []patch{{forcedCorePath, "forced.minReadSize = held.invalidHead.Size", ""}}},
+	"client ignores the minimum read size": {Confirmation, []patch{{"internal/client/session/call.go", "case !call.isWrite && call.checkpoint.Size < call.minReadSize:", "case false:"}}},
 	"client takes the largest claim":  {Detection, []patch{{"internal/client/enforcement/enforcement.go", "claims[len(claims)-1-quorum/2]", "slices.Max(claims) + 1"}}},
 }

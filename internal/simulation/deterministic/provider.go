@@ -71,7 +71,7 @@ func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 // applyWrites appends the writes that have the next version. Their signatures are the caller's concern.
 func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 	for _, next := range writes {
-		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckWrite(&next.Write, b.getRecord().GetVersion(), b.getRecord().Hash(), nil) == nil {
+		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckTransition(&next.Write, b.getRecord(), nil) == nil {
 			h.values[next.Write.ValueHash] = next.Value
 			b.appendEntry(protocol.Entry{Write: &next.Write}, &next.Write)
 		}

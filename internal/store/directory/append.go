@@ -71,17 +71,27 @@ func (a *appender) updateLeaf(prepared *preparedWrite) {
 	}
 }
 
-// checkWrite calls updateLeaf and applies the transition rule.
-func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) error {
+// checkWrite calls updateLeaf and applies the transition rule. err is a local fault.
+func (a *appender) checkWrite(write *protocol.Write, prepared *preparedWrite) (refusal, err error) {
 	a.updateLeaf(prepared)
 	name := getPublisherName(write.Key)
 	registration, found := a.registrations[name]
 	if !found && prepared.isAuthorized && !write.IsForced && write.Version == prepared.leaf.Version+1 && write.CanReplace(prepared.leaf.RecordHash) && a.log == a.initialLog {
-		return nil
+		return nil, nil
 	} else if !found {
 		registration = a.current.registry.current[name]
 	}
-	return a.log.CheckWrite(write, prepared.leaf.Version, prepared.leaf.RecordHash, registration)
+	if refusal = a.log.CheckWrite(write, prepared.leaf.Version, prepared.leaf.RecordHash, registration); refusal != nil || !write.IsForced {
+		return refusal, nil
+	}
+	if position, found := a.latest[prepared.leaf.KeyHash]; found {
+		return write.CheckReplacedRecord(a.entries[position].entry.Write), nil
+	}
+	replaced, err := a.store.readRecord(a.current, a.current.trie.Find(&prepared.leaf.KeyHash))
+	if err != nil {
+		return nil, err
+	}
+	return write.CheckReplacedRecord(&replaced.write), nil
 }
 
 // stageWrite stages an entry whose write passed checkWrite. encoded is nil if the state root is not known yet.

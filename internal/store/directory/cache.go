@@ -25,6 +25,8 @@ type slot struct {
 	signature           protocol.Signature
 	binding             protocol.Binding
 	predecessor         protocol.Hash
+	chainDepth uint64
+	maxChainStart uint64
 	registrationVersion uint64
 	replacedVersion     uint64
 	valueLength         uint32
@@ -75,6 +77,7 @@ func (c *recordCache) get(leaf *trie.Leaf, write *protocol.Write) (storedValue, 
 	write.RegistrationVersion, write.OperationID = cached.registrationVersion, cached.operationID
 	write.Signer, write.Signature, write.Binding, write.Predecessor = cached.signer, cached.signature, cached.binding, cached.predecessor
 	write.IsForced, write.ReplacedVersion, write.Policy = cached.replacedVersion > 0, cached.replacedVersion, ""
+	write.ChainDepth, write.MaxChainStart = cached.chainDepth, cached.maxChainStart
 	value := storedValue{length: uint64(cached.valueLength)}
 	if !value.isBlob() {
 		value.inline = inline[:value.length]
@@ -108,7 +111,7 @@ func getSlotCapacity(value storedValue) uint64 {
 // fill sets the slot, and the value in inline, which follows it.
 func (s *slot) fill(inline []byte, capacity uint16, write *protocol.Write, value storedValue) {
 	*s = slot{
-		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding, write.Predecessor,
+		write.ValueHash, write.OperationID, write.Signer, write.Signature, write.Binding, write.Predecessor, write.ChainDepth, write.MaxChainStart,
 		write.RegistrationVersion, write.ReplacedVersion, uint32(value.length), capacity, write.Tombstone,
 	}
 	copy(inline, value.inline)

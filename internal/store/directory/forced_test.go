@@ -71,3 +71,41 @@ func TestForcedDeletionSkipsVersionsOnce(t *testing.T) {
 		}
 	}
 }
+
+// The replaced record is in the store, or earlier in the same batch.
+func TestForcedDeletionReplacesOnlyARecordThatExcludesItsOrdinaryForm(t *testing.T) {
+	for name, test := range map[string]struct {
+		version, chainDepth uint64
+		operation           byte
+		isValid             bool
+	}{"limit": {2, 0, 0, true}, "ordinary form": {2, 0, 1, false}, "later write": {3, 0, 0, false}, "kept chain": {3, 1, 0, true}} {
+		for _, isStored := range []bool{false, true} {
+			f, activation := newFixture(t, 16), testLog.NewActivation(protocol.Hash{1})
+			testLog.SignBoundWrite(activation, ownerKey)
+			log, writes := testLog.Activate(activation), []protocol.WriteWithValue{{Write: *activation}}
+			for version := uint64(1); version <= test.version; version++ {
+				write := protocol.Write{Key: "key", Version: version, Tombstone: true, OperationID: protocol.OperationID{test.operation}}
+				if version == 3 {
+					write.Predecessor, write.ChainDepth = writes[2].Write.Hash(), test.chainDepth
+				}
+				log.SignWrite(&write, ownerKey)
+				writes = append(writes, protocol.WriteWithValue{Write: write})
+			}
+			if isStored {
+				_, err := f.store.Sequence(Batch{Writes: writes}, Commit{})
+				testutil.RequireNoError(t, err)
+				writes = nil
+			}
+			forced := protocol.Write{Key: "key", Version: 1000, Tombstone: true, IsForced: true, MaxChainStart: 2, OperationID: protocol.OperationID{1}}
+			log.SignWrite(&forced, ownerKey)
+			sequenced, err := f.store.Sequence(Batch{Writes: append(writes, protocol.WriteWithValue{Write: forced})}, Commit{})
+			testutil.RequireNoError(t, err)
+			if refusal := sequenced.Results[len(writes)].Refusal; (refusal == nil) != test.isValid {
+				t.Errorf("%s, stored %t: refusal is %v", name, isStored, refusal)
+			}
+			var lookup Lookup
+			testutil.RequireNoError(t, f.store.Read("key", &lookup))
+			testutil.RequireNoError(t, lookup.Proof.Verify(f.store.GetStatus().StateRoot, "key"))
+		}
+	}
+}

@@ -251,7 +251,7 @@ func (v *batchVerifier) applyWrite(log *protocol.Log, next *proposedWrite, ignor
 	registrationKey, _ := protocol.GetRegistrationKey(write.Key)
 	log, registration := log.AtState(v.findRecord), v.findRecord(registrationKey)
 	write.SetReplacedVersion(previous.Version)
-	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckWrite(write, previous.Version, previous.RecordHash, registration) != nil ||
+	if v.start.size+uint64(len(v.expected)) >= next.expirySize || log.CheckTransition(write, v.findRecord(write.Key), registration) != nil ||
 		(!ignoresQuota && v.usage.checkQuota(write, next.value, &previous) != nil) {
 		return false
 	}

@@ -225,8 +225,8 @@ func (a *appender) stagePage(page *page) error {
 			a.stageTick(entry, page.Entries[offset])
 			continue
 		}
-		if a.checkWrite(entry.Write, &prepared[offset]) != nil {
-			break
+		if refusal, err := a.checkWrite(entry.Write, &prepared[offset]); refusal != nil || err != nil {
+			return err
 		}
 		value := getValue(offset)
 		if err := prepared[offset].valueErr; err != nil && a.next.hasValues {

@@ -47,8 +47,8 @@ func (a *appender) stageRestoredEntries(entries []protocol.Entry, values []proto
 			certificate, err := api.DecodeCertificate(value)
 			write.reference, write.valueErr, value = new(valueref.MakeReference(offset, certificate)), err, nil
 		}
-		if write.valueErr != nil || a.checkWrite(entry.Write, write) != nil {
-			break
+		if refusal, err := a.checkWrite(entry.Write, write); write.valueErr != nil || refusal != nil || err != nil {
+			return err
 		}
 		if err := a.stageWrite(entry, nil, write, value); err != nil {
 			return err

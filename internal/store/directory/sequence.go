@@ -121,8 +121,11 @@ func (a *appender) sequenceWrite(record *protocol.WriteWithValue, prepared *prep
 		record.Write.SetReplacedVersion(prepared.leaf.Version)
 		prepared.recordHash = record.Write.Hash()
 	}
-	refusal := cmp.Or(a.checkWrite(&record.Write, prepared), prepared.valueErr)
-	if refusal == nil && !batch.IgnoresQuota {
+	refusal, err := a.checkWrite(&record.Write, prepared)
+	if err != nil {
+		return err
+	}
+	if refusal = cmp.Or(refusal, prepared.valueErr); refusal == nil && !batch.IgnoresQuota {
 		refusal = a.next.checkQuota(&record.Write, value, &prepared.leaf)
 	}
 	if result.Refusal = refusal; refusal != nil {

@@ -2,8 +2,8 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DeletionForcedError, DeletionPendingError } from "../src/index.js";
-import { followsVersion, holdsVersion, MAX_FORCED_SKIP, type Write } from "../src/protocol/write.js";
+import { DeletionForcedError, DeletionPendingError, MemoryStore, UnknownOutcomeError } from "../src/index.js";
+import { followsVersion, holdsVersion, MAX_FORCED_SKIP, mayRepeatOperation, type Write } from "../src/protocol/write.js";
 import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet } from "./devnet.js";
 
@@ -20,6 +20,34 @@ test("a forced deletion follows only the version that it names, within the limit
     [3, 4, 9, 10].map((version) => holdsVersion(deletion, version)),
     [false, true, true, false],
   );
+});
+
+test("a forced deletion replaces only a record that excludes its ordinary form", () => {
+  const mayRepeat = (version: number, chainDepth: number, operationId = "02") =>
+    mayRepeatOperation({ maxChainStart: 4, operationId: "01" } as Write, { version, chainDepth, operationId } as Write);
+  assert.deepEqual(
+    [mayRepeat(4, 0), mayRepeat(9, 5), mayRepeat(4, 0, "01"), mayRepeat(5, 0), mayRepeat(9, 4)],
+    [false, false, true, true, true],
+  );
+});
+
+test("a stored deletion is forced unless its key has changed", async (context) => {
+  let isBlocked = false;
+  const transport = interceptRequests((request, forward) =>
+    isBlocked && devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward(),
+  );
+  const store = new MemoryStore();
+  const [writer, reader] = await Promise.all([openTestClient(context, devnet, { transport, store }), openTestClient(context, devnet, {})]);
+  const keys = ["demo/unchanged", "demo/changed"];
+  for (const key of keys) await writer.put(key, "first");
+  isBlocked = true;
+  for (const key of keys) await assert.rejects(writer.delete(key, { signal: AbortSignal.timeout(300) }), UnknownOutcomeError);
+  await writer.close();
+  await reader.put("demo/changed", "second");
+  await openTestClient(context, devnet, { transport, store });
+  while ((await reader.get("demo/unchanged")).value) await sleep(250, undefined, { signal: context.signal });
+  await sleep(1000); // The other deletion has started at the same time.
+  assert.equal(decodeValue((await reader.get("demo/changed")).value), "second");
 });
 
 test("a deletion applies although the provider refuses all of its client's requests", async (context) => {

@@ -38,6 +38,7 @@ const outboxWrite: OutboxEntry = {
   valueByteCount: getNumber(),
   state: "saved",
   predecessorId: undefined,
+  hasForcedCopy: undefined,
   order: undefined,
   facts: undefined,
   receipt: { log: getHex(), head: createHead(), index: getNumber(), leafHash: getHex() },

@@ -95,6 +95,7 @@ function parseWrite(write: GoStruct): Write {
     tombstone: write.hasField("tombstone"),
     binding: parseBinding(write),
     ...(write.hasField("predecessor") && { predecessor: write.getText("predecessor", 32) }),
+    ...(write.hasField("chainDepth") && { chainDepth: write.getNumber("chainDepth") }),
     valueHash: write.getText("valueHash", 32),
     registrationVersion: write.getNumber("registrationVersion"),
     operationId: write.getText("operationId", 16),
@@ -337,7 +338,7 @@ class TraceDriver {
         recordVersion(outbox, event.getText("key"), event.getNumber("version"));
         break;
       case "DeletionForced":
-        recordForcedDeletion(outbox, event.getText("key"));
+        recordForcedDeletion(outbox, { key: event.getText("key"), operationId: "", version: 0 });
         break;
       case "ClockSuspended":
         outbox.keyVersions.suspendedAt = outbox.now;

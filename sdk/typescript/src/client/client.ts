@@ -96,6 +96,7 @@ export class Client {
       throw error;
     }
     client.#tracker.startLoops();
+    client.#publisher.forcer.enforceStoredDeletions();
     if (typeof document !== "undefined") watchPage(client.#context, client.#confirmer, client.#attester);
     return client;
   }

@@ -10,7 +10,9 @@ import { ForceRequest, ForceResponse } from "../protocol/forced.js";
 import { FORMAT_2_NONCE_FLAG, MAX_FORCED_SKIP, REGISTRATION_PREFIX, type Write } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import type { Context } from "./context.js";
-import { createForcedOrderError, recordForcedDeletion } from "./outbox/call.js";
+import { createForcedOrderError, markForcedCopy, recordForcedDeletion } from "./outbox/call.js";
+import { canSign } from "./outbox/queue.js";
+import { isActive } from "./outbox/record.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { DeletionForcedError, DeletionPendingError, UnknownOutcomeError, type WriteStatus } from "./results.js";
 
@@ -18,9 +20,11 @@ import { DeletionForcedError, DeletionPendingError, UnknownOutcomeError, type Wr
 const FORCE_DELAY_MS = 3000;
 const ROUND_TIMEOUT_MS = 1000;
 const RETRY_INTERVAL_MS = 250;
+/** Separates the rounds that check whether later writes have made an acknowledged deletion invalid. */
+const ACKNOWLEDGED_POLL_INTERVAL_MS = 1000;
 /** Bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations. */
 const MAX_FINAL_ROUNDS = 4;
-/** Bounds the deletions on offer to the members, besides revocations. Each must apply before its call returns, and a member takes only 64 of a publisher in 4 s. */
+/** Bounds the deletions on offer to the members, besides revocations. A member takes only 64 of a publisher in 4 s. */
 const MAX_ACTIVE_ENFORCEMENTS = 16;
 
 interface Enforcement {
@@ -28,7 +32,10 @@ interface Enforcement {
   operationId: Hex;
   /** A put of the key supersedes an enforcement that has sent no deletion. */
   isSuperseded?: boolean;
-  hasSent?: boolean;
+  /** The version of the latest forced deletion that was sent. */
+  sentVersion?: number;
+  /** The deletion is from the store and has no call, so it must not replace a record that has taken its version. */
+  isResent?: boolean;
   /** Selects among the configuration in force and the scheduled ones. */
   failureCount: number;
   /** The version of `write` stays when it is signed again, so that at most one copy applies. */
@@ -63,28 +70,19 @@ export class DeletionForcer {
   async enforceDeletion(scope: Scope, key: string, operationId: Hex, ordinary: Promise<WriteStatus>): Promise<WriteStatus> {
     const enforcement: Enforcement = { key, operationId, failureCount: 0, progress: {} };
     const isAcknowledged = () => enforcement.progress.isAcknowledged;
-    const offerDeletion = async (running: Scope, roundCount?: number) => {
-      const runRounds = () => this.#runRounds(running, enforcement, isAcknowledged, roundCount);
-      await (isAcknowledged() || key.startsWith(REGISTRATION_PREFIX) ? runRounds() : this.#slots.run(runRounds, running));
-    };
     const runLate = async (running: Scope) => {
       await running.sleep(FORCE_DELAY_MS);
-      await offerDeletion(running);
+      await this.#offerDeletion(running, enforcement);
+      await this.#runRounds(running, enforcement, () => false);
     };
     this.#running.add(enforcement);
     try {
-      const status = await this.context.scope.run((running) => (runDetached(runLate(running)), ordinary));
-      // The forced deletion must not apply after the call, over a later put.
-      if (enforcement.hasSent)
-        await this.#runRounds(scope, enforcement, () => false).catch((cause: unknown) =>
-          Promise.reject(new UnknownOutcomeError(status, cause)),
-        );
-      return status;
+      return await this.context.scope.run((running) => (runDetached(runLate(running)), ordinary));
     } catch (error) {
       if (hasCode(error, "unauthorized") || hasCode(error, "closed")) throw error;
-      await offerDeletion(scope, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
+      await this.#offerDeletion(scope, enforcement, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
       const { write } = enforcement.progress;
-      if (!enforcement.hasSent || !write) throw error;
+      if (!enforcement.sentVersion || !write) throw error;
       const status: WriteStatus =
         error instanceof UnknownOutcomeError
           ? error.write
@@ -96,14 +94,33 @@ export class DeletionForcer {
     }
   }
 
+  /** Forces the unconditional deletions of an earlier client that stay pending. */
+  enforceStoredDeletions(): void {
+    const { core } = this.outbox;
+    for (const [key, { pendingWrites }] of core.queues) {
+      const last = pendingWrites.at(-1);
+      if (!last?.write.tombstone || !last.isUnconditional || last.isReplacement || last.waitingTask || !canSign(core, last)) continue;
+      const enforcement: Enforcement = { key, operationId: last.write.operationId, isResent: true, failureCount: 0, progress: {} };
+      const { scope } = this.context;
+      this.#running.add(enforcement);
+      const offered = scope.sleep(FORCE_DELAY_MS).then(() => this.#offerDeletion(scope, enforcement));
+      runDetached(offered.finally(() => this.#running.delete(enforcement)));
+    }
+  }
+
+  /** Returns the version of the forced deletion that was sent for an operation. */
+  findForcedVersion(operationId: Hex): number | undefined {
+    return [...this.#running].find((enforcement) => enforcement.operationId === operationId)?.sentVersion;
+  }
+
   /** Is called when a put of `key` starts. It returns the step that must precede the put's submission. */
   orderPut(key: string): (scope: Scope) => Promise<void> {
     const running = [...this.#running].filter((enforcement) => enforcement.key === key);
-    for (const enforcement of running) enforcement.isSuperseded ||= !enforcement.hasSent;
+    for (const enforcement of running) enforcement.isSuperseded ||= !enforcement.sentVersion;
     const earlier = this.#lastForced;
     return async (scope) => {
       const followsDeletion = this.outbox.core.queues.get(key)?.pendingWrites.at(-1)?.write.tombstone;
-      const isDoubtful = running.length > 0 ? running.some(({ hasSent }) => hasSent) : followsDeletion;
+      const isDoubtful = running.length > 0 ? running.some(({ sentVersion, isResent }) => sentVersion ?? isResent) : followsDeletion;
       const isDenied: IsDecided = (responses, quorum) => responses.length >= quorum && !isPending(responses, quorum);
       const query = { key, version: 0, operationId: "00".repeat(16), deletion: undefined };
       while (isDoubtful && isPending(...(await this.#askMembers(scope, 0, query, isDenied))))
@@ -112,28 +129,48 @@ export class DeletionForcer {
     };
   }
 
+  /** Waits for a slot, and makes rounds until the members have acknowledged the deletion. */
+  #offerDeletion(scope: Scope, enforcement: Enforcement, roundCount?: number): Promise<void> {
+    const isAcknowledged = () => enforcement.progress.isAcknowledged;
+    const runRounds = () => this.#runRounds(scope, enforcement, isAcknowledged, roundCount);
+    return isAcknowledged() || enforcement.key.startsWith(REGISTRATION_PREFIX) ? runRounds() : this.#slots.run(runRounds, scope);
+  }
+
   async #runRounds(scope: Scope, enforcement: Enforcement, isDone: () => boolean | undefined, roundCount = Infinity): Promise<void> {
     const { network } = this.context;
-    const { key, operationId } = enforcement;
+    const { key, operationId, isResent } = enforcement;
+    const findOrdinary = () => this.outbox.core.writesById.get(operationId);
     for (let round = 1; round <= roundCount && !isDone() && !enforcement.progress.isFinished && !enforcement.isSuperseded; round++) {
       scope.signal.throwIfAborted();
       network.prefetchStatus();
       if (enforcement.progress.logId !== network.log.id) enforcement.progress = { logId: network.log.id };
       const { progress } = enforcement;
       const deletion = progress.write;
-      if (deletion && !enforcement.hasSent) {
-        enforcement.hasSent = true;
+      const ordinary = findOrdinary();
+      if (isResent && !(ordinary && isActive(ordinary))) return;
+      const [version, knownVersion] = [ordinary?.write.version ?? 0, ordinary?.knownVersion ?? 0];
+      if (deletion && deletion.version !== enforcement.sentVersion) {
+        enforcement.sentVersion = deletion.version;
         this.#lastForced = this.#lastForced.next = { key };
-        recordForcedDeletion(this.outbox.core, key);
+        recordForcedDeletion(this.outbox.core, deletion);
+        runDetached(
+          this.outbox.commitEventually(
+            (core) => markForcedCopy(core, operationId),
+            () => undefined,
+          ),
+        );
       }
       const isFinishedAt = (claim: ForceResponse) =>
-        deletion
+        claim.hasOperation ||
+        (deletion
           ? claim.version >= deletion.version
-          : claim.version === 0 || claim.isTombstone || claim.hasOperation || claim.writeNonce <= FORMAT_2_NONCE_FLAG;
+          : (isResent && claim.version > knownVersion) ||
+            claim.version === 0 ||
+            claim.isTombstone ||
+            claim.writeNonce <= FORMAT_2_NONCE_FLAG);
       // A signature waits for all members, because the first 2f+1 may be faulty ones and ones from which the provider withholds its log.
       const isEnforced: IsDecided = (claims, quorum) =>
         claims.filter((claim) => (deletion && claim.isAcknowledged) || isFinishedAt(claim)).length >= quorum;
-      const version = this.outbox.core.writesById.get(operationId)?.write.version ?? 0;
       const [responses, quorum] = await this.#askMembers(
         scope,
         enforcement.failureCount,
@@ -146,36 +183,51 @@ export class DeletionForcer {
       } else if (responses.length < quorum) {
         enforcement.failureCount++;
         runDetached(network.checkStatusAfterFailure());
-      } else if (!progress.isAcknowledged) await scope.wait(this.#signDeletion(enforcement, responses, quorum));
+      } else if (version === (findOrdinary()?.write.version ?? 0))
+        // The responses say nothing about another version.
+        await scope.wait(this.#signDeletion(enforcement, responses, quorum, knownVersion));
       if (progress.write?.signature === deletion?.signature && !isDone() && !progress.isFinished && round < roundCount)
-        await scope.sleep(RETRY_INTERVAL_MS);
+        await scope.sleep(progress.isAcknowledged ? ACKNOWLEDGED_POLL_INTERVAL_MS : RETRY_INTERVAL_MS);
     }
   }
 
   /** Takes each number from the (f+1)th largest claim, which lies between two honest ones. */
-  async #signDeletion({ key, operationId, progress }: Enforcement, responses: ForceResponse[], quorum: number): Promise<void> {
+  async #signDeletion(
+    { key, operationId, progress, isResent }: Enforcement,
+    responses: ForceResponse[],
+    quorum: number,
+    knownVersion: number,
+  ): Promise<void> {
     const { network, options } = this.context;
-    const selectClaim = (name: "version" | "registrationVersion" | "writeNonce") =>
+    const selectClaim = (name: "version" | "registrationVersion" | "writeNonce", claims = responses) =>
       getElement(
-        responses.map((response) => response[name]).sort((left, right) => right - left),
+        claims.map((response) => response[name]).sort((left, right) => right - left),
         quorum >> 1,
       );
     const binding = { nonce: selectClaim("writeNonce"), originGeneration: network.log.descriptor.generation };
     if (!options.signer || selectClaim("version") === 0 || binding.nonce <= FORMAT_2_NONCE_FLAG) return;
     // It is random, so that nobody can sign its successor ahead.
     const skip = MAX_FORCED_SKIP / 4 + (parseInt(generateRandomHex(4), 16) % (MAX_FORCED_SKIP / 2));
+    // The ordinary deletion cannot get a version that a member's log has passed without it.
+    const passedVersion = selectClaim(
+      "version",
+      responses.map((claim) => (claim.hasOperation || isResent ? { ...claim, version: 0 } : claim)),
+    );
     const signed = await signWrite(options.signer, network.log, {
       key,
       version: progress.write?.version ?? Math.min(selectClaim("version") + skip, Number.MAX_SAFE_INTEGER),
       tombstone: true,
       forced: true,
+      maxChainStart: Math.max(passedVersion + 1, knownVersion + 1, progress.write?.maxChainStart ?? 0),
       binding,
       valueHash: ZERO_HASH,
       registrationVersion: this.outbox.core.isOwner ? 0 : selectClaim("registrationVersion"),
       operationId,
       signer: this.outbox.core.signerKey ?? ZERO_HASH,
     });
-    if (signed.version === (progress.write ?? signed).version) progress.write = signed; // An abandoned round may have signed meanwhile.
+    if (signed.version !== (progress.write ?? signed).version) return; // An abandoned round has signed meanwhile.
+    progress.isAcknowledged &&= signed.signature === progress.write?.signature;
+    progress.write = signed;
   }
 
   /** Returns the verified responses that arrive before `isDecided` accepts them or in time, and the quorum. A late member still gets the request. */

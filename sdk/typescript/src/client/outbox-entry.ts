@@ -62,6 +62,7 @@ export const OutboxEntry = versioned(
         chainedVersions: StoredRange,
       }),
     ),
+    hasForcedCopy: trailing(bool),
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
@@ -84,12 +85,18 @@ export function convertState(state: Outcome["state"]): WriteState {
 
 /** Returns the stored form of `record`. */
 export function encodeRecord(record: WriteRecord): Uint8Array {
-  return encode(OutboxEntry, { ...record, predecessorId: NO_PREDECESSOR, order: record, facts: record } as OutboxEntry);
+  return encode(OutboxEntry, {
+    ...record,
+    predecessorId: NO_PREDECESSOR,
+    order: record,
+    facts: record,
+    hasForcedCopy: record.hasForcedCopy ? true : undefined,
+  } as OutboxEntry);
 }
 
 /** Converts the entry of any release. One without `order` gets the sequence number 0, until {@link orderRecords}. */
 export function convertEntry(
-  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts }: OutboxEntry,
+  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts, hasForcedCopy }: OutboxEntry,
   isArchived: boolean,
 ): WriteRecord {
   const isUnconditional = predecessorId !== NO_PREDECESSOR;
@@ -104,6 +111,7 @@ export function convertEntry(
     isUnconditional,
     ...order,
     ...facts,
+    ...(hasForcedCopy && { hasForcedCopy }),
   };
   if (facts) return record;
   record.isQueued = state === "queued" || !isSigned(record);

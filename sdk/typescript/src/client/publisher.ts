@@ -34,7 +34,7 @@ export type KeyChange = Pick<Mutation, "key" | "value" | "expectedVersion">;
 export class Publisher {
   /** Keeps the calls of a key in order until the core has them. */
   readonly #mutex = new KeyedMutex();
-  readonly #forcer: DeletionForcer;
+  readonly forcer: DeletionForcer;
   #clockOffsetMs = Infinity;
 
   constructor(
@@ -43,7 +43,7 @@ export class Publisher {
     private readonly outbox: OutboxStore,
     private readonly sender: Sender,
   ) {
-    this.#forcer = new DeletionForcer(context, outbox);
+    this.forcer = new DeletionForcer(context, outbox);
   }
 
   /** Returns once the write is receipted. */
@@ -52,20 +52,22 @@ export class Publisher {
     const operationId = generateId();
     const ordinary = this.#runMutation(call, change, operationId);
     const isForceable = !change.value && change.expectedVersion === undefined;
-    return isForceable ? this.#forcer.enforceDeletion(call.scope, change.key, operationId, ordinary) : ordinary;
+    return isForceable ? this.forcer.enforceDeletion(call.scope, change.key, operationId, ordinary) : ordinary;
   }
 
   async #runMutation(call: Call, change: KeyChange, operationId: Hex): Promise<WriteStatus> {
     const { key, value } = change;
     const { scope } = call;
-    const waitForForcedDeletion = value && this.#forcer.orderPut(key);
+    const waitForForcedDeletion = value && this.forcer.orderPut(key);
     const submitChange = async (coreCall: OutboxCall) => {
       const mutation = { ...change, operationId, valueHash: value ? await hashValue(value) : ZERO_HASH };
       await this.exchanger.loadSession(scope);
       await this.#waitForCapacity(scope, RECORD_OVERHEAD_BYTES + key.length + (value?.length ?? 0));
       await waitForForcedDeletion?.(scope);
       this.#advanceClock();
-      await this.sender.commitEvent(scope, (outbox) => submitMutation(outbox, coreCall, mutation));
+      await this.sender.commitEvent(scope, (outbox) =>
+        submitMutation(outbox, coreCall, { ...mutation, forcedVersion: this.forcer.findForcedVersion(operationId) }),
+      );
       this.sender.interruptResend(key);
     };
     const { lastRecord, error } = await this.#runCall(

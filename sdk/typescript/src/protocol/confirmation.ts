@@ -25,13 +25,35 @@ import { Key } from "./write.js";
 /** How long a node may hold a response while it waits for cosignatures. */
 export const MAX_CONFIRMATION_HOLD_MS = 250;
 
+const MIN_READ_SIZE_FLAG = 16;
+
+/** A member's index and, after an overdue forced deletion, the least size of a view whose reads its cosignature confirms. */
+const Cosigner: Codec<{ member: number; minReadSize?: number }> = {
+  write(writer, { member, minReadSize }) {
+    uint.write(writer, minReadSize ? member + MIN_READ_SIZE_FLAG : member);
+    if (minReadSize) uint.write(writer, minReadSize);
+  },
+  read(reader) {
+    const member = uint.read(reader);
+    if (Math.floor(member / MIN_READ_SIZE_FLAG) !== 1) return { member };
+    const minReadSize = uint.read(reader);
+    check(minReadSize > 0, "cosignature has the flag of a minimum read size, but that size is 0");
+    return { member: member - MIN_READ_SIZE_FLAG, minReadSize };
+  },
+};
+
 /** Cosignatures, ascending by size, on heads that extend one view. `hashes` are the compact ranges from each size to the next. */
 export const Confirmation = struct({
   configurationSequence: uint,
-  cosignatures: list(struct({ member: uint, size: uint, signature }), MAX_GROUP_SIZE),
+  cosignatures: list(merge(Cosigner, struct({ size: uint, signature })), MAX_GROUP_SIZE),
   hashes: list(hash, MAX_GROUP_SIZE * 2 * MAX_TREE_HEIGHT),
 });
 export type Confirmation = Infer<typeof Confirmation>;
+
+/** Returns the least size of a view whose reads the cosignatures confirm. It is the largest claim, because only one cosigner may have held a deletion. */
+export function getMinReadSize({ cosignatures }: Pick<Confirmation, "cosignatures">): number {
+  return Math.max(0, ...cosignatures.map(({ minReadSize = 0 }) => minReadSize));
+}
 
 /** A confirmation with the frontier of its view. */
 export const DetachedConfirmation = struct({ view: Frontier, confirmation: Confirmation });
@@ -83,18 +105,20 @@ export class Cosigners {
     this.quorum = getQuorum(this.group);
   }
 
-  /** Returns the members that cosigned an extension of `view`. */
+  /** Returns the members that cosigned an extension of `view`, and updates `log.minReadSize`. */
   async verifyConfirmation(view: Frontier, { configurationSequence, cosignatures, hashes }: Confirmation): Promise<Set<number>> {
     const frontier = { size: view.size, hashes: [...view.hashes] };
     const unusedHashes = hashes.values();
-    const cosigned = cosignatures.map(({ member, size, signature }) => {
+    const cosigned = cosignatures.map(({ member, size, signature, minReadSize }) => {
       this.#checkSequence(configurationSequence);
       check(size >= Math.max(frontier.size, 1) && size <= MAX_TREE_SIZE, `cosigned size ${size} does not follow size ${frontier.size}`);
       appendRange(frontier, size, unusedHashes);
-      return { member, signature, head: encode(TreeHead, computeHead(frontier)) };
+      return { member, signature, parts: [encode(TreeHead, computeHead(frontier)), ...(minReadSize ? [encode(uint, minReadSize)] : [])] };
     });
     check(unusedHashes.next().done, "confirmation has surplus hashes");
-    await Promise.all(cosigned.map(({ member, signature, head }) => this.#verifyStatement(member, signature, "cosignature", head)));
+    await Promise.all(cosigned.map(({ member, signature, parts }) => this.#verifyStatement(member, signature, "cosignature", ...parts)));
+    // The bound keeps a faulty member from excluding later views.
+    this.log.minReadSize = Math.max(this.log.minReadSize, Math.min(getMinReadSize({ cosignatures }), view.size + 1));
     return new Set(cosigned.map(({ member }) => member));
   }
 

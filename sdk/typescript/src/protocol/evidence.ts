@@ -8,7 +8,17 @@ import { getObservedRecord, Observation, verifyObservation } from "./observation
 import { decodePolicy, formatPolicyKey, getInitialPolicy, hasOwnerAuthority } from "./owner-policy.js";
 import { deriveNonce } from "./receipt.js";
 import { computeRootAfter, StateProof, verifyStateProof } from "./trie.js";
-import { ACTIVATION_KEY, Entry, findKeyProblem, followsVersion, getRegistrationKey, hasFormat2, hashWrite, type Write } from "./write.js";
+import {
+  ACTIVATION_KEY,
+  Entry,
+  findKeyProblem,
+  followsVersion,
+  getRegistrationKey,
+  hasFormat2,
+  hashWrite,
+  mayRepeatOperation,
+  type Write,
+} from "./write.js";
 
 const EntryBytes = hexBytes(2048);
 
@@ -134,6 +144,7 @@ async function applyWrite(log: Log, write: Write, proofs: Infer<typeof InvalidEn
     (!write.predecessor || write.predecessor === (proofs.key.record && hashWrite(proofs.key.record))) &&
     (write.policy !== undefined || log.isAuthorized(write, registrationKey ? proofs.registration?.record : undefined)) &&
     followsVersion(write, proofs.key.record?.version ?? 0) &&
+    !mayRepeatOperation(write, proofs.key.record) &&
     (await log.isSigned(write));
   return isValid ? computeRootAfter(proofs.key, write) : undefined;
 }

@@ -20,7 +20,9 @@ import { verifySignature } from "./signature.js";
 import {
   ACTIVATION_KEY,
   Binding,
-  checkPredecessor,
+  type ChainLink,
+  readChainLink,
+  writeChainLink,
   FORMAT_2_NONCE_FLAG,
   hasFormat2,
   describeVersion,
@@ -67,7 +69,7 @@ const EndorsementFields = struct({ operationId: OperationId, signature });
 const [ABSENT, UNBOUND, BOUND, CHAINED, ONLINE_KEY_OFFSET] = [0, 1, 2, 3, 2];
 
 /** The owner's signature on a publisher's registration. The other fields follow from any write made under it. */
-export type Endorsement = Infer<typeof EndorsementFields> & { binding?: Binding; predecessor?: Hex; signer?: Hex };
+export type Endorsement = Infer<typeof EndorsementFields> & ChainLink & { binding?: Binding; signer?: Hex };
 
 /** The layout of an endorsement that may be absent. */
 export const OptionalEndorsement: Codec<Endorsement | undefined> = {
@@ -76,7 +78,7 @@ export const OptionalEndorsement: Codec<Endorsement | undefined> = {
     writer.writeUint(kind + (endorsement?.signer ? ONLINE_KEY_OFFSET : 0));
     if (endorsement?.signer) publicKey.write(writer, endorsement.signer);
     if (endorsement?.binding) Binding.write(writer, endorsement.binding);
-    if (endorsement?.predecessor) hash.write(writer, endorsement.predecessor);
+    if (endorsement) writeChainLink(writer, endorsement);
     if (endorsement) EndorsementFields.write(writer, endorsement);
   },
   read(reader) {
@@ -84,7 +86,7 @@ export const OptionalEndorsement: Codec<Endorsement | undefined> = {
     const signed = kind > CHAINED ? { signer: publicKey.read(reader) } : {};
     if (signed.signer) kind -= ONLINE_KEY_OFFSET;
     const bound = kind >= BOUND ? { binding: Binding.read(reader) } : {};
-    const chained = kind === CHAINED ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
+    const chained = kind === CHAINED ? readChainLink(reader, bound.binding) : {};
     return kind === ABSENT ? undefined : { ...signed, ...bound, ...chained, ...EndorsementFields.read(reader) };
   },
 };
@@ -93,6 +95,8 @@ export const OptionalEndorsement: Codec<Endorsement | undefined> = {
 export class Log {
   readonly id: Hex;
   readonly directoryId: Hex;
+  /** The least size of a view whose reads all cosignatures verified so far confirm. */
+  minReadSize = 0;
   /** The first key, and the online key of each verified owner policy. */
   readonly ownerKeys: Set<Hex>;
 

@@ -21,6 +21,7 @@ import {
   versioned,
 } from "./codec.js";
 import { hashBytes, hashLeaf } from "./hash.js";
+import type { Reader, Writer } from "./stream.js";
 
 /** Size limits of keys and values. */
 export const MAX_KEY_BYTES = 1024;
@@ -51,10 +52,30 @@ export function hasFormat2(binding: Binding | undefined): boolean {
   return (binding?.nonce ?? 0) > FORMAT_2_NONCE_FLAG;
 }
 
-/** Returns `predecessor`, or throws if a write with `binding` cannot name it. */
-export function checkPredecessor(predecessor: Hex, binding: Binding | undefined): Hex {
+/** The record that a write must replace, and the number of consecutive puts that this pins. */
+export interface ChainLink {
+  predecessor?: Hex;
+  chainDepth?: number;
+}
+
+/** Encodes the link of a write that has a predecessor. */
+export function writeChainLink(writer: Writer, { predecessor, chainDepth }: ChainLink): void {
+  if (!predecessor) return;
+  hash.write(writer, predecessor);
+  uint.write(writer, chainDepth ?? 0);
+}
+
+/** Decodes a link, or throws if a write with `binding` cannot have it. */
+export function readChainLink(reader: Reader, binding: Binding | undefined): ChainLink {
+  const predecessor = hash.read(reader);
   check(predecessor !== ZERO_HASH && hasFormat2(binding), `predecessor is ${predecessor}; expected a nonzero hash and entry format 2`);
-  return predecessor;
+  const chainDepth = uint.read(reader);
+  return chainDepth ? { predecessor, chainDepth } : { predecessor };
+}
+
+/** Returns the link that restricts a write to replacing `previous`. */
+export function createChainLink(previous: Write): ChainLink {
+  return { predecessor: hashWrite(previous), ...(!previous.tombstone && { chainDepth: (previous.chainDepth ?? 0) + 1 }) };
 }
 
 const TOMBSTONE_FLAG = 1;
@@ -66,8 +87,11 @@ const WriteFlags = boundedUint(TOMBSTONE_FLAG | BINDING_FLAG | POLICY_FLAG);
 const EncodedPolicy = refine(hexBytes(1760), (policy: Hex) => policy !== "", "write has an empty owner policy");
 
 /** The flags of a write, and the fields that depend on them. */
-const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?: Hex; forced?: true; policy?: Hex; valueHash: Hex }> = {
-  write(writer, { tombstone, binding, predecessor, forced, policy, valueHash }) {
+const FlaggedFields: Codec<
+  ChainLink & { tombstone: boolean; binding?: Binding; forced?: true; maxChainStart?: number; policy?: Hex; valueHash: Hex }
+> = {
+  write(writer, fields) {
+    const { tombstone, binding, predecessor, forced, maxChainStart, policy, valueHash } = fields;
     WriteFlags.write(
       writer,
       (tombstone ? TOMBSTONE_FLAG : 0) |
@@ -77,7 +101,8 @@ const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?
         (policy ? POLICY_FLAG : 0),
     );
     if (binding) Binding.write(writer, binding);
-    if (predecessor) hash.write(writer, predecessor);
+    writeChainLink(writer, fields);
+    if (forced) uint.write(writer, maxChainStart ?? 0);
     if (policy) EncodedPolicy.write(writer, policy);
     if (!tombstone) hash.write(writer, valueHash);
   },
@@ -85,8 +110,9 @@ const FlaggedFields: Codec<{ tombstone: boolean; binding?: Binding; predecessor?
     const flags = WriteFlags.read(reader);
     const tombstone = (flags & TOMBSTONE_FLAG) > 0;
     const bound = flags & BINDING_FLAG ? { binding: Binding.read(reader) } : {};
-    const chained = flags & PREDECESSOR_FLAG ? { predecessor: checkPredecessor(hash.read(reader), bound.binding) } : {};
-    const forced = flags & FORCED_FLAG ? { forced: true as const } : {};
+    const chained = flags & PREDECESSOR_FLAG ? readChainLink(reader, bound.binding) : {};
+    const maxChainStart = flags & FORCED_FLAG && uint.read(reader);
+    const forced = flags & FORCED_FLAG ? { forced: true as const, ...(maxChainStart > 0 && { maxChainStart }) } : {};
     const policy = flags & POLICY_FLAG ? { policy: EncodedPolicy.read(reader) } : {};
     check(
       flags < FORCED_FLAG || (tombstone && hasFormat2(bound.binding) && !chained.predecessor),
@@ -136,6 +162,12 @@ export function holdsVersion(write: Write, version: number): boolean {
 export function followsVersion(write: Write, currentVersion: number): boolean {
   const canSkip = currentVersion > 0 && currentVersion < write.version && write.version - currentVersion <= MAX_FORCED_SKIP;
   return getPreviousVersion(write) === currentVersion && (!write.forced || canSkip);
+}
+
+/** Reports whether `write` is a forced deletion whose operation may be `current`, or lie below the chain of `current`. */
+export function mayRepeatOperation({ maxChainStart, operationId }: Write, current: Write | undefined): boolean {
+  if (!maxChainStart || !current) return false;
+  return current.operationId === operationId || current.version - (current.chainDepth ?? 0) > maxChainStart;
 }
 
 /** One leaf of the log: a write, or a tick if `write` is undefined. */

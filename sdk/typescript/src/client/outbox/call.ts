@@ -7,7 +7,7 @@ import { canExtendChain, countInFlight, moveWritesUp, needsHolder } from "./chai
 import { createConditionError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
-import { computeCost, getStatus, mayApply, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
+import { computeCost, getStatus, isActive, mayApply, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
 import { trackAssignments } from "./savepoint.js";
 import { insertWrite } from "./table.js";
@@ -29,6 +29,8 @@ export interface Mutation {
   /** Is zero for a deletion. */
   valueHash: Hex;
   expectedVersion?: number;
+  /** The version of the deletion's forced copy, while that can apply. */
+  forcedVersion?: number | undefined;
 }
 
 /** The outcome of a mutation or a cancellation. It has no `lastRecord` if no write exists for it. */
@@ -185,6 +187,7 @@ function createWrite(outbox: Outbox, task: Task): void {
       signature: NO_SIGNATURE,
     },
     valueByteCount: task.value?.length ?? 0,
+    ...(task.forcedVersion && { hasForcedCopy: true }),
     state: "pending",
     knownVersion: 0,
     isUnconditional: task.expectedVersion === undefined,
@@ -204,10 +207,19 @@ function createWrite(outbox: Outbox, task: Task): void {
 }
 
 /** Takes the fact that the client is about to force a deletion of `key`, which follows every open put of that key. It changes no record. */
-export function recordForcedDeletion(outbox: Outbox, key: string): void {
+export function recordForcedDeletion(outbox: Outbox, { key, operationId, version }: Pick<Write, "key" | "operationId" | "version">): void {
   const queue = outbox.queues.get(key);
   for (const task of queue ? [...queue.waitingTasks, ...queue.pendingWrites.map(({ waitingTask }) => waitingTask)] : [])
-    if (task && task.valueHash !== ZERO_HASH && task.expectedVersion === undefined) task.precedesForcedDeletion = true;
+    if (task?.operationId === operationId) task.forcedVersion = version;
+    else if (task && task.valueHash !== ZERO_HASH && task.expectedVersion === undefined) task.precedesForcedDeletion = true;
+}
+
+/** Is the part of {@link recordForcedDeletion} that changes a record. */
+export function markForcedCopy(outbox: Outbox, operationId: Hex): void {
+  const deletion = outbox.writesById.get(operationId);
+  if (!deletion || !(isActive(deletion) || deletion.isStopped)) return;
+  deletion.hasForcedCopy = true;
+  outbox.dirtyWrites.add(deletion);
 }
 
 /** Returns the error of an unsigned put that could undo a forced deletion. */

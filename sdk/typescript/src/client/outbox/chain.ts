@@ -2,7 +2,7 @@
 // predecessor. That signature applies only if the client's earlier writes hold every version between `knownVersion` and its own.
 // So at most one signature of a write applies, and the write keeps its queued one for the time when it is the first of its key.
 import { getElement } from "../../protocol/check.js";
-import { hasFormat2, hashWrite } from "../../protocol/write.js";
+import { createChainLink, hasFormat2 } from "../../protocol/write.js";
 import type { OutboxCall } from "./call.js";
 import { createConflictError } from "./errors.js";
 import { canRetry } from "./history.js";
@@ -94,7 +94,7 @@ export function prepareSend(outbox: Outbox, queue: KeyQueue, index: number): voi
   next.sentWrite = next.write;
   if (next.isQueued) outbox.dirtyWrites.add(next);
   if (!previous?.sentWrite) return void (next.isQueued = false);
-  const unsigned = { ...next.write, predecessor: hashWrite(previous.sentWrite), signature: NO_SIGNATURE };
+  const unsigned = { ...next.write, ...createChainLink(previous.sentWrite), signature: NO_SIGNATURE };
   const [first, last] = next.chainedVersions ?? [unsigned.version, unsigned.version];
   next.sentWrite = { ...unsigned, signature: outbox.getSignature(unsigned) };
   next.chainedVersions = [Math.min(first, unsigned.version), Math.max(last, unsigned.version)];

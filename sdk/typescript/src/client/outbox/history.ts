@@ -163,6 +163,7 @@ export function recordTakenVersion(outbox: Outbox, queue: KeyQueue, version: num
     if (own.write.version === version && !own.isQueued) {
       own.isQueued = true;
       own.problem = createConflictError(taken);
+      if (own.waitingTask?.forcedVersion === version) [own.waitingTask.forcedVersion, own.hasForcedCopy] = [0, false];
     }
     if (own.isStopped || own.chainedVersions) continue;
     if (own.hasMissingHolder) stopWrite(outbox, own, own.problem ?? new Error("the write is superseded"));

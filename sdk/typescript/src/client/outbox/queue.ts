@@ -152,12 +152,15 @@ export function settleQueues(outbox: Outbox): void {
 export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
   let previousVersion = 0;
   for (const next of queue.pendingWrites) {
-    const version = Math.max(previousVersion, next.knownVersion) + 1;
+    let version = Math.max(previousVersion, next.knownVersion) + 1;
     if (next.isQueued && version !== next.write.version) {
       if (!next.isUnconditional && next.write.version > 0) {
         stopWrite(outbox, next, createConditionError({ key: queue.key, version: version - 1 }, next.write.version - 1));
         continue;
       }
+      // Above its forced copy, a deletion could apply twice. It counts as sent with that version, so only the holder of that lets it pass.
+      const forcedVersion = next.waitingTask?.forcedVersion;
+      if (forcedVersion && forcedVersion <= version) [version, next.isQueued] = [forcedVersion, false];
       next.write = { ...next.write, version, signature: NO_SIGNATURE };
       next.isConfirmed = false;
       next.previousReceipt = undefined;
@@ -172,8 +175,9 @@ export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
 function settleStopped(outbox: Outbox, queue: KeyQueue, stopped: OwnWrite): void {
   const { problem, waitingTask } = stopped;
   if (!mayApply(stopped) && !stopped.copyVersions) {
-    setState(outbox, stopped, stopped.hasMissingHolder ? "superseded" : "failed", problem);
-    (stopped.hasMissingHolder ? detachWrite : completeWrite)(outbox, stopped, problem);
+    const isUnknown = stopped.hasMissingHolder === true || stopped.hasForcedCopy;
+    setState(outbox, stopped, isUnknown ? "superseded" : "failed", problem);
+    (isUnknown ? detachWrite : completeWrite)(outbox, stopped, problem);
     stopped.isStopped = false;
     dequeueWrite(queue, stopped);
   } else if (stopped.state !== "withdrawn" && (mayApply(stopped) || hasCode(problem, "withdrawn"))) {
@@ -202,7 +206,9 @@ export function signIfPossible(outbox: Outbox, pending: OwnWrite): void {
   if (isSigned(pending) || !canSign(outbox, pending)) return;
   const unsigned = { ...pending.write };
   delete unsigned.predecessor;
+  delete unsigned.chainDepth;
   delete unsigned.forced;
+  delete unsigned.maxChainStart;
   delete unsigned.replacedVersion;
   pending.write = { ...unsigned, signature: outbox.getSignature(unsigned) };
 }

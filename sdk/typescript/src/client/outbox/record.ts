@@ -45,6 +45,8 @@ export interface WriteRecord {
   isStopped?: boolean;
   /** No node retains the entry of a version that the write may hold. */
   hasMissingHolder?: boolean;
+  /** The aggregators may enforce the deletion, so it can apply although its own signature cannot. */
+  hasForcedCopy?: boolean;
   /** The write was canceled, so a call in another client of the store must not repeat its mutation. */
   isCanceled?: boolean;
   /** Another client of the store has failed the write, and its call has repeated the mutation. */
