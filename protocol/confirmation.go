@@ -56,9 +56,9 @@ func (s *Cosignature) Code(c *wire.Codec) {
 
 // CompactCosignature is a Cosignature without the fields that its Confirmation implies.
 type CompactCosignature struct {
-	Member    uint64
-	Size      uint64
-	Signature Signature
+	Member      uint64
+	Size        uint64
+	Signature   Signature
 	MinReadSize uint64 `sample:"-"`
 }
 

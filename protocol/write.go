@@ -296,7 +296,7 @@ type Endorsement struct {
 	Signature   Signature
 	Binding     Binding `sample:"-"`
 	Predecessor Hash    `sample:"-"`
-	ChainDepth uint64 `sample:"-"`
+	ChainDepth  uint64  `sample:"-"`
 	// Signer is the online key of an owner policy, or zero for the first key.
 	Signer PublicKey `sample:"-"`
 }

@@ -19,7 +19,7 @@ const (
 	kindDeletion     = 'd'
 	kindHeader       = 'h'
 	kindHandover     = 'k'
-	kindMinReadSize = 'm'
+	kindMinReadSize  = 'm'
 	kindNewDisk      = 'n'
 	kindCosignatures = 'q'
 	kindSegment      = 's'

@@ -155,8 +155,8 @@ func (o *Outbox) createWrite(t *task) {
 	t.write = &write{value: t.Value, task: t}
 	t.write.Record = Record{
 		Sequence: o.nextSequence, State: Pending, ValueBytes: uint64(len(t.Value)), IsUnconditional: !t.IsConditional, IsReplacement: t.call.cancellation != nil,
-HasForcedCopy: t.forcedVersion > 0,
-		Write: protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
+		HasForcedCopy: t.forcedVersion > 0,
+		Write:         protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
 	}
 	t.write.Write.RegistrationVersion, _ = o.findRegistration(t.Key)
 	if o.insertWrite(t.write); o.config.HasStore && len(t.Value) > 0 {

@@ -89,7 +89,7 @@ func (o *Outbox) prepareSend(c *call, queue *keyQueue, index int) {
 	if index > 0 {
 		previous := queue.pending[index-1]
 		next.sentWrite.SetPredecessor(&previous.sentWrite)
-next.link.previousID = previous.link.id
+		next.link.previousID = previous.link.id
 		o.config.Sign(&next.sentWrite)
 		next.ChainedVersions.add(next.Write.Version)
 		o.markDirty(next)

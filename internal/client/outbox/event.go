@@ -158,10 +158,10 @@ type ClockSuspended struct{}
 
 // DeletionForced says that the client is about to force a deletion of Key, which follows every open put of that key.
 type DeletionForced struct {
-Key string
-// OperationID is that of both forms of the deletion, and Version that of the forced one.
-OperationID protocol.OperationID
-Version uint64
+	Key string
+	// OperationID is that of both forms of the deletion, and Version that of the forced one.
+	OperationID protocol.OperationID
+	Version     uint64
 }
 
 // OperationsConfirmed says that every operation up to that number is confirmed.

@@ -222,7 +222,7 @@ func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pendin
 func (o *Outbox) signIfPossible(pending *write) {
 	if !pending.isSigned() && o.canSign(pending) {
 		pending.Write.Predecessor, pending.Write.ChainDepth = protocol.Hash{}, 0
-pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
+		pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
 		o.config.Sign(&pending.Write)
 	}
 }

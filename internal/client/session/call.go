@@ -64,7 +64,7 @@ type Call struct {
 	checkpoint        protocol.Checkpoint
 	frontier          []protocol.Hash
 	hasConfirmation   bool
-	minReadSize uint64
+	minReadSize       uint64
 	confirmedSequence uint64
 	keepsReceipts     bool
 	receipts          [][]byte

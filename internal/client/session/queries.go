@@ -10,7 +10,7 @@ type ConfirmationQuery struct {
 	view              *pendingView
 	isConfirmed       bool
 	confirmedSequence uint64
-	minReadSize uint64
+	minReadSize       uint64
 }
 
 // VerifyResponse reports whether the provider's response confirms the view.

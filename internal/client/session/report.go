@@ -32,9 +32,9 @@ type reportTally struct {
 
 func (t *reportTally) addTally(other reportTally) {
 	*t = reportTally{
-t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping,
-t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize),
-}
+		t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping,
+		t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize),
+	}
 }
 
 // hasHonestMember reports whether members has f+1.
@@ -119,8 +119,8 @@ func (r *ReportRequest) VerifyAnswer(answer *protocol.ReportAnswer) (result Repo
 		if acknowledgment.Confirmation != nil {
 			cosigning, _ := r.Cosigners.VerifyDetachedConfirmation(r.Message.View.TreeHead, acknowledgment.Confirmation)
 			if result.cosigning |= cosigning; cosigning != 0 {
-result.minReadSize = max(result.minReadSize, acknowledgment.Confirmation.Confirmation.GetMinReadSize())
-}
+				result.minReadSize = max(result.minReadSize, acknowledgment.Confirmation.Confirmation.GetMinReadSize())
+			}
 		}
 	}
 	result.hasEvidence = answer.Evidence != nil && !r.Message.OmitsEvidence && r.Cosigners.Log.VerifyEvidence(answer.Evidence) == nil

@@ -93,7 +93,9 @@ func (l *linearizer) checkKey(operations []row) {
 		if end = start; end > 0 {
 			lowerVersion = max(lowerVersion, operations[end-1].Version)
 		}
-		isOwnSkip := slices.ContainsFunc(group, func(operation row) bool { return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second })
+		isOwnSkip := slices.ContainsFunc(group, func(operation row) bool {
+			return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second
+		})
 		isSkipped := version > lowerVersion+minForcedSkip && (isOwnSkip || len(forceable) > 0)
 		isForced := isSkipped && !slices.ContainsFunc(group, func(operation row) bool {
 			return operation.IsOK() && (operation.IsWrite || operation.ValueDigest != 0)

@@ -60,8 +60,8 @@ func (p *plan) drawForcingPlan(seed uint64, random *rand.Rand) {
 // deleter runs the production enforcement core, and checks what follows.
 type deleter struct {
 	*process
-	world    *world
-	running  *enforcement.Deletion
+	world   *world
+	running *enforcement.Deletion
 	// ordinary is the other form of running. Only outside a censorship is it ever signed.
 	ordinary enforcement.Ordinary
 	isAsking bool
@@ -165,7 +165,9 @@ func (d *deleter) askMembers() {
 		}
 		call(w, d.process, a.process, func() (response *protocol.ForceResponse, isAnswered bool) {
 			var err error
-			return response, a.step(func() { response, err = a.core.Force(request, func() *protocol.Write { return a.log.findHolder(request.Version) }) }) && err == nil
+			return response, a.step(func() {
+				response, err = a.core.Force(request, func() *protocol.Write { return a.log.findHolder(request.Version) })
+			}) && err == nil
 		}, func(response *protocol.ForceResponse) {
 			// The key is live for a signer that repeats its deletions.
 			response.IsTombstone = false

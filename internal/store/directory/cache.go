@@ -25,8 +25,8 @@ type slot struct {
 	signature           protocol.Signature
 	binding             protocol.Binding
 	predecessor         protocol.Hash
-	chainDepth uint64
-	maxChainStart uint64
+	chainDepth          uint64
+	maxChainStart       uint64
 	registrationVersion uint64
 	replacedVersion     uint64
 	valueLength         uint32
