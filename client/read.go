@@ -61,6 +61,7 @@ func newItem(query protocol.KeyQuery, record *protocol.Write, value []byte, gene
 	if record != nil {
 		item.Found, item.Version, item.ValueHash = !record.Tombstone, record.Version, record.ValueHash
 		item.Signer, item.RegistrationVersion, item.Unchanged = record.Signer, record.RegistrationVersion, record.Version == query.KnownVersion
+		item.OriginGeneration = record.Binding.OriginGeneration
 	}
 	return item
 }

@@ -39,6 +39,8 @@ type Item struct {
 	Head protocol.TreeHead `json:"head"`
 	// Generation counts the migrations before the read's log. A version identifies a value only within one generation.
 	Generation uint64 `json:"generation"`
+	// OriginGeneration is that of the log in which this version was first written. If it is lower, a migration may have lost a later write of the key.
+	OriginGeneration uint64 `json:"-"`
 	// ProofByteCount is the size of the whole response without its values.
 	ProofByteCount int `json:"proof_byte_count"`
 	// Operation numbers this read in the client's operation log, from 1.

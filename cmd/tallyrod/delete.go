@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -54,9 +55,20 @@ func deleteUnlessMissing(ctx context.Context, c *client.Client, deletion client.
 	lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
 	defer cancel()
 	item, err := c.GetIfChanged(lookupCtx, deletion.Key, protocol.AnyVersion)
-	if err == nil && item.Version == 0 && item.Confirmed && !c.MayHaveUnappliedWrite(deletion.Key) {
+	if err == nil && ((item.Version == 0 && item.Confirmed && !c.MayHaveUnappliedWrite(deletion.Key)) || (hasOnlyTombstone(&item) && !hasLaterWrite(c, &item))) {
 		err = fmt.Errorf("%w: key %q never existed, so nothing was deleted; check its spelling, or pass --allow-missing to write a tombstone", client.ErrNotFound, deletion.Key)
 		return client.WriteResult{Err: err}
 	}
 	return writeMutation(ctx, c, deletion)
+}
+
+// hasOnlyTombstone reports whether the only write of the key is a deletion, after which no migration can have lost a put.
+func hasOnlyTombstone(item *client.Item) bool {
+	return item.Confirmed && !item.Found && item.Version == 1 && item.OriginGeneration == item.Generation
+}
+
+func hasLaterWrite(c *client.Client, item *client.Item) bool {
+	return slices.ContainsFunc(c.ListWrites(), func(write client.WriteStatus) bool {
+		return write.Key == item.Key && write.State != client.WriteFailed && (write.Version != item.Version || !write.ValueHash.IsZero())
+	})
 }

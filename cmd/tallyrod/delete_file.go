@@ -146,7 +146,7 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 	for index, key := range keys {
 		item := &items[index]
 		switch earlier, hasEarlier := d.earlierWrites[key]; {
-		case item.Confirmed && item.Version == 0 && !d.allowsMissing && !hasEarlier && !d.mayHaveLostPuts:
+		case item.Confirmed && item.Version == 0 && !d.allowsMissing && !hasEarlier && !d.mayHaveLostPuts, hasOnlyTombstone(item) && !d.allowsMissing && !hasEarlier:
 			missingKeys = append(missingKeys, key)
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -26,10 +27,17 @@ of the publisher's earlier keys stay. A second run completes an interrupted one.
 func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 	deletesRecords := command.Flags().Bool("delete-records", false, "also delete every current record that the revoked key has signed")
 	isDryRun := command.Flags().Bool("dry-run", false, "print the keys that --delete-records would delete, and change nothing")
+	signerText := command.Flags().String("signer", "", "the public `key` whose records --delete-records deletes (default: the revoked one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		name := arguments[0]
-		if *isDryRun && !*deletesRecords {
-			return newUsageError("--dry-run needs --delete-records")
+		if (*isDryRun || *signerText != "") && !*deletesRecords {
+			return newUsageError("--dry-run and --signer need --delete-records")
+		}
+		var signer protocol.PublicKey
+		if *signerText != "" {
+			if err := signer.UnmarshalText([]byte(*signerText)); err != nil {
+				return newUsageError("--signer: %w", err)
+			}
 		}
 		var revocation *client.Item
 		if !*isDryRun {
@@ -38,7 +46,7 @@ func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 				return err
 			}
 		}
-		records, err := listSignedRecords(command, flags, name, revocation)
+		records, err := listSignedRecords(command, flags, name, signer, revocation)
 		if err != nil {
 			return err
 		}
@@ -104,9 +112,9 @@ func readRevocation(ctx context.Context, c *client.Client, name string) (*client
 	return &item, nil
 }
 
-// listSignedRecords returns the current records under name, tombstones included, of the last key that was registered for it.
+// listSignedRecords returns the current records under name, tombstones included, of signer, or if that is zero of the last key that was registered for it.
 // It waits until revocation, unless that is nil, is saved. An unsaved listing may be older, or of a branch without the key's last writes.
-func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, revocation *client.Item) ([]protocol.Write, error) {
+func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, signer protocol.PublicKey, revocation *client.Item) ([]protocol.Write, error) {
 	var registration protocol.Write
 	records, err := listRecords(command, flags.configPath, revocation, func(record *protocol.Write) bool {
 		if record.Key == protocol.RegistrationPrefix+name {
@@ -123,9 +131,14 @@ func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, r
 		return nil, fmt.Errorf("no record was deleted, because the listing lacks the revocation of publisher %q; run the command again", name)
 	}
 	signerHash := registration.ValueHash
-	if registration.Tombstone {
+	if !signer.IsZero() {
+		if !slices.ContainsFunc(records, func(record protocol.Write) bool { return record.Signer == signer }) {
+			printProgress(command, "key %s has signed no current record of publisher %q", signer, name)
+		}
+		signerHash = protocol.HashBytes(signer[:])
+	} else if registration.Tombstone && len(records) > 0 {
 		if signerHash, err = findRevokedKeyHash(command, flags, &registration, records); err != nil {
-			return nil, fmt.Errorf("the key that publisher %q had before its revocation is unknown; select the records with 'tallyrod list --json', and use 'tallyrod delete --file': %w", name, err)
+			return nil, fmt.Errorf("the key that publisher %q had before its revocation is unknown: %w\nName it with --signer. These keys have signed its current records:%s", name, err, describeSigners(records))
 		}
 	}
 	return slices.DeleteFunc(records, func(record protocol.Write) bool { return protocol.HashBytes(record.Signer[:]) != signerHash }), nil
@@ -148,4 +161,17 @@ func findRevokedKeyHash(command *cobra.Command, flags *writeFlags, revocation *p
 		}
 	}
 	return keyHash, errors.New("no earlier version has a key")
+}
+
+// describeSigners returns a line for each registration version of records, with the latest last.
+func describeSigners(records []protocol.Write) (description string) {
+	signers, counts := map[uint64]protocol.PublicKey{}, map[uint64]int{}
+	for _, record := range records {
+		signers[record.RegistrationVersion] = record.Signer
+		counts[record.RegistrationVersion]++
+	}
+	for _, version := range slices.Sorted(maps.Keys(signers)) {
+		description += fmt.Sprintf("\n  %s: registration version %d, %d records", signers[version], version, counts[version])
+	}
+	return description
 }

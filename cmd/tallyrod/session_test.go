@@ -77,7 +77,9 @@ func checkWritesAndStatus(d *testDirectory) {
 		d.expectContains(message, "never existed")
 	}
 	d.expectContains(d.runCommand("delete demo/misspelled --allow-missing --wait receipted"), "version 1")
-	d.expectContains(d.runCommand("delete demo/misspelled --wait receipted"), "version 2")
+	_, message = d.runWithCode(exitFailure, "", "delete demo/misspelled")
+	d.expectContains(message, "never existed")
+	d.expectContains(d.runCommand("delete demo/misspelled --allow-missing --wait receipted"), "version 2")
 
 	largest := strings.Repeat("x", protocol.MaxValueBytes)
 	d.runWithCode(0, largest, "put demo/large")
