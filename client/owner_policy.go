@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -102,13 +103,17 @@ func (c *Client) readMemberRecords(ctx context.Context, log *auditedLog, queries
 	return records, nil
 }
 
-// HasOwnerPolicy reports whether a quorum of the aggregators has the policy with sequence in the current log. It does not need the provider.
-func (c *Client) HasOwnerPolicy(ctx context.Context, sequence uint64) (bool, error) {
+// HasOwnerPolicy reports whether a quorum of the aggregators has policy in the current log. It does not need the provider.
+func (c *Client) HasOwnerPolicy(ctx context.Context, policy *protocol.OwnerPolicy) (bool, error) {
 	if err := c.network.status.awaitRecent(ctx); err != nil {
 		return false, err
 	}
-	records, err := c.readMemberRecords(ctx, c.network.current.Load(), []protocol.KeyQuery{{Key: protocol.FormatPolicyKey(sequence), KnownVersion: protocol.AnyVersion}})
-	return err == nil && records[0] != nil, err
+	records, err := c.readMemberRecords(ctx, c.network.current.Load(), []protocol.KeyQuery{{Key: protocol.FormatPolicyKey(policy.Sequence), KnownVersion: protocol.AnyVersion}})
+	if err != nil {
+		return false, err
+	}
+	stored := protocol.DecodePolicy(records[0])
+	return stored != nil && slices.Equal(stored.Statement(), policy.Statement()), nil
 }
 
 // isOwner reports whether the signing key is the first key, or has turned out to be an online key. Servers refuse a replaced one.
@@ -196,21 +201,23 @@ func (c *Client) GetEntryFormat(ctx context.Context) (int, error) {
 	return 1, nil
 }
 
-// StoreOwnerPolicy writes the ledger's final owner policy to the log, unless that has it, and returns once it is saved.
+// WaitForOwnerPolicy returns once policy is saved in the log. The servers write it when it is final on the ledger.
 // From its entry on, only its online key writes as the owner. The client needs no signing key.
-func (c *Client) StoreOwnerPolicy(ctx context.Context, policy *protocol.SignedPolicy) error {
-	write := protocol.NewPolicyWrite(policy)
-	_, err := c.saveReservedRecord(ctx, write.Key, func(log *protocol.Log, record *protocol.Write) (*protocol.Write, error) {
-		switch stored := protocol.DecodePolicy(record); {
-		case stored != nil && !slices.Equal(stored.Statement(), policy.Statement()):
-			return nil, fmt.Errorf("%w: the log has another owner policy %d, with online key %s", ErrConflict, stored.Sequence, stored.OnlineKey)
-		case record != nil:
+func (c *Client) WaitForOwnerPolicy(ctx context.Context, policy *protocol.OwnerPolicy) error {
+	errMissing := fmt.Errorf("the log lacks owner policy %d", policy.Sequence)
+	pollCtx, cancel := withDefaultTimeout(ctx)
+	defer cancel()
+	for {
+		_, err := c.saveReservedRecord(ctx, protocol.FormatPolicyKey(policy.Sequence), func(_ *protocol.Log, record *protocol.Write) (*protocol.Write, error) {
+			if stored := protocol.DecodePolicy(record); stored == nil {
+				return nil, errMissing
+			} else if !slices.Equal(stored.Statement(), policy.Statement()) {
+				return nil, fmt.Errorf("%w: the log has another owner policy %d, with online key %s", ErrConflict, stored.Sequence, stored.OnlineKey)
+			}
 			return nil, nil
-		case !log.HasFormat2():
-			return nil, fmt.Errorf("%w: an owner policy needs entry format 2", ErrInvalid)
+		})
+		if !errors.Is(err, errMissing) || wait.Sleep(pollCtx, c.network.genesis.Ledger.BlockInterval()) != nil {
+			return err
 		}
-		log.SignWrite(write, protocol.GenerateKey())
-		return write, nil
-	})
-	return err
+	}
 }

@@ -112,6 +112,9 @@ func printMigration(command *cobra.Command, successor *deployment.Deployment, ke
 	lines := []string{fmt.Sprintf("Later writes: %d replayed, %d invalid, %d unconfirmed and dropped, %d deleted for a missing value, %d deleted for a conflict, %d forced deletions. %s lists them.",
 		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeDropped], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
 		counts[migration.OutcomeForced], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
+	if count := counts[migration.OutcomeUnauthorized]; count > 0 {
+		lines = append(lines, fmt.Sprintf("The old log had an owner policy that the ledger never had. The %d keys that were written under it are deleted.", count))
+	}
 	state := "registered"
 	if !isRegistered {
 		state = "prepared; run the command again without --prepare-only to register it"

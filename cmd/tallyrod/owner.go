@@ -225,8 +225,8 @@ func applyPolicy(ctx context.Context, remote *mirror.Remote, c *client.Client, p
 	if !reflect.DeepEqual(latest.OwnerPolicy, policy.OwnerPolicy) {
 		return fmt.Errorf("the ledger has another policy.\n%s", describePolicy(&latest.OwnerPolicy))
 	}
-	if err := c.StoreOwnerPolicy(ctx, latest); err != nil {
-		return fmt.Errorf("the policy is final on the ledger, but the previous online key can write until the log has it. Run the command again, or 'tallyrod migrate' if the provider refuses: %w", err)
+	if err := c.WaitForOwnerPolicy(ctx, &latest.OwnerPolicy); err != nil {
+		return fmt.Errorf("the policy is final on the ledger, and the aggregators confirm nothing until the log has it. Run the command again, or 'tallyrod migrate' if the provider refuses: %w", err)
 	}
 	return nil
 }
@@ -234,10 +234,10 @@ func applyPolicy(ctx context.Context, remote *mirror.Remote, c *client.Client, p
 // prepareLog returns nil once the log can take the policy after current, which may be nil.
 func prepareLog(ctx context.Context, remote *mirror.Remote, c *client.Client, current *protocol.SignedPolicy) error {
 	if current != nil {
-		if isStored, _ := c.HasOwnerPolicy(ctx, current.Sequence); isStored { // Without an answer, the servers are asked.
+		if isStored, _ := c.HasOwnerPolicy(ctx, &current.OwnerPolicy); isStored { // Without an answer, the servers are asked.
 			return nil
 		}
-		return c.StoreOwnerPolicy(ctx, current)
+		return c.WaitForOwnerPolicy(ctx, &current.OwnerPolicy)
 	}
 	if format, err := c.GetEntryFormat(ctx); err != nil {
 		return err

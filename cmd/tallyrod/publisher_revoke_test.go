@@ -2,12 +2,15 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
+	"os"
 	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
@@ -79,10 +82,23 @@ func TestRecordsAreDeletedAfterTwoRevocationsAndAMigration(t *testing.T) {
 	c.killNodes(deployment.RoleServer)
 	c.describeSuccessor()
 	c.startSuccessor("")
-	c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key")
-	output, err := c.newCommand("publisher revoke demo --config owner.yaml --delete-records --state-directory other").CombinedOutput()
-	if err != nil {
-		c.expectContains(string(output), "before its revocation is unknown")
+	reader := c.openClient("client.yaml", client.Options{})
+	signer := c.readItem(reader, "demo/key").Signer.String()
+	// The successor's state is the same if version 2 registered another key, whose revocation must spare this record.
+	const revoke = "publisher revoke demo --config owner.yaml --delete-records --state-directory other"
+	_, message := c.runWithCode(exitFailure, "", revoke)
+	c.expectContains(message, signer+": registration version 1, 1 records")
+	c.expectContains(c.runCommand(revoke+" --signer "+protocol.GenerateKey().Public().String()), "0 keys deleted")
+	c.expectContains(c.runCommand(revoke+" --signer "+signer), "1 keys deleted")
+	if item := c.readItem(reader, "demo/key"); item.Found {
+		t.Errorf("the revoked key's record is %+v", item)
 	}
-	testutil.ExpectFailure(t, err)
+
+	c.expectNoError(os.WriteFile(c.getPath("keys"), []byte("listed\n"), 0o644))
+	for index := range 3 {
+		for _, arguments := range []string{"delete misspelled", "delete --file keys"} {
+			_, message = c.runWithCode(exitFailure, "", fmt.Sprint(arguments, " --config owner.yaml --state-directory state", index/2))
+			c.expectContains(message, "never existed")
+		}
+	}
 }

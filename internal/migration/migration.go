@@ -192,7 +192,7 @@ func (m *migration) runTrial(ctx context.Context, network *follow.Network, base 
 		return err
 	}
 	state.isTrial = true
-	if err := state.installPolicy(log.GetSignedPolicy()); err != nil {
+	if err := state.installPolicy(log.GetSignedPolicy(), m.OwnerKey); err != nil {
 		return err
 	}
 	return m.completeValues(ctx, network, state)
@@ -219,7 +219,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 		state, err = replayWithValues(ctx, network, state, branches)
 	}
 	if err == nil {
-		err = state.installPolicy(m.remote.GetFinalState().LatestLog().GetSignedPolicy())
+		err = state.installPolicy(m.remote.GetFinalState().LatestLog().GetSignedPolicy(), m.OwnerKey)
 	}
 	if err == nil {
 		err = m.resolveConflicts(state)

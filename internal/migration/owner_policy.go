@@ -2,8 +2,11 @@ package migration
 
 import (
 	"bytes"
+	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/operations/owner"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,21 +18,86 @@ func (m *migration) collectApprovals(request owner.Request) ([]protocol.Approval
 	return owner.CollectApprovals(m.RequestDirectory, request)
 }
 
-// installPolicy gives the state the ledger's owner policy, which may be nil. The old provider may have refused its record.
-func (s *replayedState) installPolicy(policy *protocol.SignedPolicy) error {
+// OutcomeUnauthorized is a record whose authority came from an owner policy that the ledger never had. It was never confirmed. The key is deleted.
+const OutcomeUnauthorized Outcome = "unauthorized"
+
+// installPolicy gives the state the ledger's owner policy, which may be nil. The old provider may have refused
+// its record, or have stored the policies of a thief of the previous roots. ownerKey deletes what those have authorized.
+func (s *replayedState) installPolicy(policy *protocol.SignedPolicy, ownerKey *protocol.PrivateKey) error {
 	log, err := s.GetActiveLog()
 	if err != nil {
 		return err
 	}
-	switch stored := log.GetPolicy(); {
-	case policy == nil && stored.Sequence == 0, policy != nil && bytes.Equal(policy.Statement(), stored.Statement()):
-		return nil
-	case policy == nil || !log.HasFormat2() || log.VerifyPolicy(stored, policy) != nil:
-		return fmt.Errorf("the log has owner policy %d with online key %s, which is neither the ledger's nor the one before it; restore an export into a new cluster", stored.Sequence, stored.OnlineKey)
+	expected := log.GetInitialPolicy()
+	if policy != nil {
+		expected = &policy.OwnerPolicy
 	}
-	write := protocol.NewPolicyWrite(policy)
-	log.SignWrite(write, protocol.GenerateKey())
-	return s.SetRecord(write)
+	var foreignKeys []protocol.PublicKey
+	for stored := log.GetPolicy(); !bytes.Equal(stored.Statement(), expected.Statement()); stored = log.GetPolicy() {
+		if stored.Sequence >= expected.Sequence {
+			foreignKeys = append(foreignKeys, stored.OnlineKey)
+			s.RemoveRecord(protocol.FormatPolicyKey(stored.Sequence))
+		} else if !log.HasFormat2() || log.VerifyPolicy(stored, policy) != nil {
+			return fmt.Errorf("the log has owner policy %d with online key %s, which is neither the ledger's nor the one before it; restore an export into a new cluster", stored.Sequence, stored.OnlineKey)
+		} else {
+			write := protocol.NewPolicyWrite(policy)
+			log.SignWrite(write, protocol.GenerateKey())
+			if err := s.SetRecord(write); err != nil {
+				return err
+			}
+		}
+		if log, err = s.GetActiveLog(); err != nil {
+			return err
+		}
+	}
+	if foreignKeys = slices.DeleteFunc(foreignKeys, log.WasOwnerKey); len(foreignKeys) == 0 {
+		return nil
+	}
+	s.DropRegistrations(foreignKeys)
+	return s.deleteRecordsOfKeys(foreignKeys, ownerKey)
+}
+
+// deleteRecordsOfKeys deletes what onlineKeys have written, or a publisher under their registrations. No reader of the successor could verify it.
+func (s *replayedState) deleteRecordsOfKeys(onlineKeys []protocol.PublicKey, ownerKey *protocol.PrivateKey) error {
+	type registrationID struct {
+		key     string
+		version uint64
+	}
+	isForeign := func(record *protocol.Write) bool {
+		return record.RegistrationVersion == 0 && !protocol.IsReservedKey(record.Key) && slices.Contains(onlineKeys, record.Signer)
+	}
+	registrations, records := map[registrationID]bool{}, []protocol.Write{}
+	addRegistration := func(record *protocol.Write) {
+		if isForeign(record) {
+			registrations[registrationID{record.Key, record.Version}] = true
+		}
+	}
+	err := s.VisitRecords(false, func(page *protocol.RecordsResponse) error {
+		for index := range page.Registrations {
+			addRegistration(&page.Registrations[index])
+		}
+		for index := range page.Records {
+			addRegistration(&page.Records[index].Write)
+		}
+		return nil
+	})
+	err = errors.Join(err, s.VisitRecords(false, func(page *protocol.RecordsResponse) error {
+		for _, record := range page.Records {
+			if key, _ := protocol.GetRegistrationKey(record.Write.Key); isForeign(&record.Write) || registrations[registrationID{key, record.Write.RegistrationVersion}] {
+				records = append(records, record.Write)
+			}
+		}
+		return nil
+	}))
+	for _, record := range records {
+		s.laterWrites = append(s.laterWrites, LaterWrite{Key: record.Key, Version: record.Version, Tombstone: record.Tombstone, ValueHash: record.ValueHash, Outcome: OutcomeUnauthorized})
+		tombstone := &protocol.Write{Key: record.Key, Version: record.Version + 1, Tombstone: true, Binding: s.base.Log.GetBinding()}
+		_, _ = rand.Read(tombstone.OperationID[:]) // It never fails.
+		if err = cmp.Or(err, s.addTombstone(tombstone, ownerKey)); err != nil {
+			break
+		}
+	}
+	return err
 }
 
 // addTombstone signs tombstone as the owner, and makes it the record of its key.

@@ -75,5 +75,5 @@ func TestReservedWritesNeedAFinalBlock(t *testing.T) {
 	requireCode(t, r.checkReservedWrite(activation), protocol.CodeUnavailable)
 	r.ledger.view.Store(&ledgerView{final: new(contract.LogState)})
 	requireCode(t, r.checkReservedWrite(activation), protocol.CodeUnavailable)
-	requireCode(t, r.checkReservedWrite(protocol.NewPolicyWrite(protocoltest.NewPolicy(r.ledger.ledgerID, r.log, 1))), protocol.CodeUnavailable)
+	requireCode(t, r.checkReservedWrite(protocol.NewPolicyWrite(protocoltest.NewPolicy(r.ledger.ledgerID, r.log, 1))), protocol.CodeInvalid)
 }

@@ -104,7 +104,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if l.view.Store(view); !postsCommitments || r.confirmer.getCheckpoint().Size == 0 {
 		return l.configurations.Update(view.final)
 	}
-	return errors.Join(l.post(ctx, view), l.configurations.Update(view.final))
+	return errors.Join(r.submitOwnerPolicy(view.final.GetSignedPolicy()), l.post(ctx, view), l.configurations.Update(view.final))
 }
 
 // setConfigurations takes the final configurations from the one that cosigns on. The nodes of others only get reserved capacity.

@@ -210,16 +210,14 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 }
 
 // checkReservedWrite refuses an activation for another ledger, one that validators with earlier rules
-// would take for evidence, and an owner policy that the ledger has not ordered.
+// would take for evidence, and any owner policy.
 func (r *replica) checkReservedWrite(write *protocol.Write) error {
 	if write.Key != protocol.ActivationKey && write.Policy == "" {
 		return nil
 	}
 	switch view := r.ledger.view.Load(); {
 	case write.Policy != "":
-		if view == nil || view.final.GetSignedPolicy() == nil || write.Policy != protocol.NewPolicyWrite(view.final.GetSignedPolicy()).Policy {
-			return protocol.Errorf(protocol.CodeUnavailable, "the owner policy is not the latest one in a final block")
-		}
+		return protocol.Errorf(protocol.CodeInvalid, "an owner policy must go to the ledger; the servers store it once it is final")
 	case write.Binding != r.log.NewActivation(r.ledger.ledgerID).Binding:
 		return protocol.Errorf(protocol.CodeInvalid, "the activation is not signed for ledger %s", r.ledger.ledgerID)
 	case view == nil || !view.final.HasRulesVersion(4):

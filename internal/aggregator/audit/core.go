@@ -55,6 +55,8 @@ type Log interface {
 	LocateRecords(keys []string) (records []api.RecordLocation, head protocol.TreeHead, err error)
 	// ReadRecord returns the current record of key or nil, and the identity under which the next write is checked.
 	ReadRecord(key string) (*protocol.Write, *protocol.Log, error)
+	// GetActiveLog returns that identity, which has the entry format and the owner policies.
+	GetActiveLog() (*protocol.Log, error)
 	HeadAt(size uint64) (protocol.TreeHead, error)
 	ReadNode(protocol.NodeID) (protocol.Hash, error)
 	// Prove proves positions within the log under the size of a LogStatus.Checkpoint.
@@ -120,6 +122,7 @@ type Core struct {
 	bundles    []*protocol.Bundle
 	evidence   []*pendingEvidence
 	forced     forcedDeletions
+	policy     finalPolicy
 
 	nowMillis              uint64
 	log                    LogStatus

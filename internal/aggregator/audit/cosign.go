@@ -48,7 +48,7 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	c.refreshLog()
 	c.updateDeletions()
 	suspension, state := c.findSuspension(), &c.cosigner
-	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue || suspension == SuspensionWriteWithheld; suspension != "" {
+	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue || suspension.isCausedByWrites(); suspension != "" {
 		return nil, suspension
 	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {

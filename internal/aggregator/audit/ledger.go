@@ -30,6 +30,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	c.deadline.setTip(update.Tip, update.TipHeight, c.tip != nil && update.Tip.LedgerWrites > c.tip.LedgerWrites)
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
 	c.recordTakeover(update.FinalProof)
+	c.recordFinalPolicy()
 	if c.tip.Retired || c.final.Retired {
 		c.markRetired()
 	}

@@ -23,10 +23,12 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 		return nil, nil, err
 	}
 	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
-	deletedKeys := c.listUnappliedKeys()
+	deletedKeys, isPolicyWithheld := c.listUnappliedKeys(), c.findPolicySuspension() == SuspensionPolicyWithheld
 	for index, key := range keys {
 		if registrationKey, _ := protocol.GetRegistrationKey(key); deletedKeys[key] || deletedKeys[registrationKey] {
 			claims[index].Kind = protocol.ClaimDeletionPending
+		} else if isPolicyWithheld && records[index].LogSize > c.policy.logSize { // The replaced online key may have written it.
+			claims[index].Kind = protocol.ClaimUnavailable
 		} else {
 			claims[index] = c.claimRecord(records[index], confirmedSize)
 		}
@@ -59,6 +61,8 @@ func (c *Core) findReadSuspension(membership *Membership) Suspension {
 		return SuspensionMissingView
 	case c.lacksValues(membership):
 		return SuspensionMissingValue
+	case c.findPolicySuspension() == SuspensionUnknownPolicy:
+		return SuspensionUnknownPolicy
 	}
 	return ""
 }

@@ -1,16 +1,69 @@
 package audit
 
-import "github.com/tallyrod/tallyrod/protocol"
+import (
+	"bytes"
 
-// checkPolicyIsCurrent returns an error with CodeUnavailable if the log has a later owner policy than c.tip. After a restart, c.tip
-// may be any old final state, from another node or from a stored takeover proof, and so may name keys that have been replaced.
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// finalPolicy is the latest owner policy in any final state that this node has had (journal/enforced-owner-policies.md).
+// It is durable, because after a restart the ledger's state may be any old one, from another node or from a stored takeover proof.
+type finalPolicy struct {
+	signed *protocol.SignedPolicy
+	// logSize is that of the log when the policy arrived.
+	logSize uint64
+	// dueMillis is when the log must have it. One from the disk is due at once.
+	dueMillis uint64 `sample:"-"`
+}
+
+// Code implements wire.Message.
+func (p *finalPolicy) Code(c *wire.Codec) {
+	wire.Optional(c, &p.signed)
+	c.Uint(&p.logSize)
+}
+
+func (p *finalPolicy) getSequence() uint64 {
+	if p.signed == nil {
+		return 0
+	}
+	return p.signed.Sequence
+}
+
+func (c *Core) recordFinalPolicy() {
+	if signed := c.final.GetSignedPolicy(); signed != nil && signed.Sequence > c.policy.getSequence() {
+		c.policy = finalPolicy{signed: signed, logSize: c.log.Size, dueMillis: c.nowMillis + ForcedDelayMillis}
+		c.putValue(string(kindPolicy), &c.policy)
+	}
+}
+
+// findPolicySuspension compares the log's owner policy with the ledger's. It may see later entries than c.log has, but no fewer.
+func (c *Core) findPolicySuspension() Suspension {
+	log, err := c.config.Log.GetActiveLog()
+	if !c.checkLogError(err) || !log.HasFormat2() {
+		return ""
+	}
+	switch stored, sequence := log.GetPolicy(), c.policy.getSequence(); {
+	case stored.Sequence > sequence, stored.Sequence == sequence && sequence > 0 && !bytes.Equal(stored.Statement(), c.policy.signed.Statement()):
+		return SuspensionUnknownPolicy
+	case stored.Sequence+1 == sequence && c.nowMillis >= c.policy.dueMillis: // The ledger keeps no earlier one for a server to store.
+		return SuspensionPolicyWithheld
+	}
+	return ""
+}
+
+// checkPolicyIsCurrent returns an error with CodeUnavailable if c.tip may name keys that a later owner policy has replaced.
 func (c *Core) checkPolicyIsCurrent() error {
 	if c.suspension.isRetired { // A policy that the ledger never had must not keep the last head from a migration.
 		return nil
 	}
-	nextSequence := c.tip.GetOwnerPolicy().Sequence + 1
-	if record, _, err := c.config.Log.ReadRecord(protocol.FormatPolicyKey(nextSequence)); c.checkLogError(err) && record != nil {
-		return protocol.Errorf(protocol.CodeUnavailable, "the log has owner policy %d, which this aggregator has not read from the ledger yet", nextSequence)
+	sequence, group := c.tip.GetOwnerPolicy().Sequence, c.findOwnGroup()
+	if log, err := c.config.Log.GetActiveLog(); c.policy.getSequence() > sequence || (c.checkLogError(err) && log.GetPolicy().Sequence > sequence) {
+		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator has seen a later owner policy than policy %d of its ledger state", sequence)
+	}
+	// This node may have been down when the policy became final, or have lost its disk.
+	if group == nil || !c.hasQuorum(group, func(answer peerAnswer) bool { return answer.policySequence <= sequence }) {
+		return protocol.Errorf(protocol.CodeUnavailable, "too few peers of this aggregator have shown that owner policy %d is the latest", sequence)
 	}
 	return nil
 }

@@ -8,13 +8,36 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+func (l *memoryLog) GetActiveLog() (*protocol.Log, error) {
+	if l.status.Size == 0 {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "the log is empty")
+	} else if !l.entries.HasFormat2() {
+		return l.entries.Log, nil
+	}
+	return l.entries.AtState(func(key string) *protocol.Write { record, _, _ := l.ReadRecord(key); return record }), nil
+}
+
+func (c *cluster) appendPolicy(policy *protocol.SignedPolicy) {
+	write := protocol.NewPolicyWrite(policy)
+	c.server.SignWrite(write, protocoltest.NewKey("server"))
+	c.server.AppendWrite(write)
+}
+
+// finalizePolicy returns the first policy once it is final.
+func (c *cluster) finalizePolicy() *protocol.SignedPolicy {
+	policy := protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1)
+	c.submitTransaction("owner", protocol.Transaction{Policy: policy})
+	for c.getState(c.finalHeight).GetSignedPolicy() == nil {
+		c.runCosignedBlocks(1, true)
+	}
+	return policy
+}
+
 // The member's ledger state precedes the policy in its log, as after a restart with a relayed state.
 func TestReplacedKeyCannotRetireAMemberWithAnOldLedgerState(t *testing.T) {
-	c := newCluster(t, 0)
+	c := newFormat2Cluster(t)
 	m, state := c.members[0], c.getState(c.getHeight())
-	write := protocol.NewPolicyWrite(protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1))
-	write.Binding = c.identity.NewActivation(c.genesis.ID()).Binding
-	c.server.AppendWrite(write)
+	c.appendPolicy(protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1))
 	c.appendTicks(1)
 
 	sealed := c.sealRetirement("owner")
@@ -22,11 +45,80 @@ func TestReplacedKeyCannotRetireAMemberWithAnOldLedgerState(t *testing.T) {
 		t.Fatalf("a retirement by the first key returned %v; expected CodeUnavailable", err)
 	}
 	m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.getHeight(), Tip: state, Final: c.getState(0), Transactions: [][]byte{sealed}})
-	c.requireCosignature(m, 0)
+	c.requireSuspension(m, audit.SuspensionUnknownPolicy)
 
 	retired := *state
 	retired.Retired = true // The ledger has accepted that key, so it never had the log's policy.
 	m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.getHeight(), Tip: &retired, Final: c.getState(0)})
 	_, err := m.core.Retire(sealed)
 	c.requireNoError(err)
+}
+
+func TestReplacedKeyCannotRetireARestartedMemberWhoseLogLacksThePolicy(t *testing.T) {
+	for _, name := range []string{"own disk", "empty disk", "down while the policy became final"} {
+		t.Run(name, func(t *testing.T) {
+			c := newFormat2Cluster(t)
+			m, old, sealed := c.members[0], c.getState(c.getHeight()), c.sealRetirement("owner")
+			oldSummary, oldHeight := c.members[1].core.Summarize(true), c.getHeight()
+			if name == "down while the policy became final" {
+				m.core = nil
+			}
+			if c.finalizePolicy(); name == "empty disk" {
+				m.disk, m.log = map[string][]byte{}, new(memoryLog)
+			}
+			c.startMember(m)
+			m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: oldHeight, FinalHeight: oldHeight, Tip: old, Final: old, Transactions: [][]byte{sealed}})
+			for index, peer := range c.members[1:] {
+				summary := peer.core.Summarize(true)
+				if index == 0 || name == "own disk" { // The peer is faulty or lags.
+					summary = oldSummary
+				}
+				m.core.ReceiveSummary(peer.key.Public(), summary)
+				if _, err := m.core.Retire(sealed); !protocol.HasCode(err, protocol.CodeUnavailable) {
+					t.Fatalf("a retirement by the first key returned %v; expected CodeUnavailable", err)
+				}
+			}
+			if _, suspension := m.core.Cosign(); suspension == audit.SuspensionRetired {
+				t.Fatal("the replaced key has retired the member")
+			}
+		})
+	}
+}
+
+func TestWithheldPolicySuspendsEveryMemberUntilTheLogHasIt(t *testing.T) {
+	c := newFormat2Cluster(t)
+	policy := c.finalizePolicy()
+	writeKey(c.server, "by the replaced key", "value")
+	c.runCosignedBlocks(8, true)
+	c.requireCosignature(c.members[0], 0)
+	c.runCosignedBlocks(2, true)
+	c.startMember(c.members[1])
+	c.runCosignedBlocks(2, true)
+	for _, m := range c.members {
+		c.requireSuspension(m, audit.SuspensionPolicyWithheld)
+		_, claims, err := m.core.ClaimRecords([]string{"p0/key", "by the replaced key"})
+		if c.requireNoError(err); claims[0].Kind != protocol.ClaimCurrent || claims[1].Kind != protocol.ClaimUnavailable {
+			t.Fatalf("the claims are %+v; expected only one for the record before the policy", claims)
+		}
+	}
+	c.appendPolicy(policy)
+	c.runCosignedBlocks(1, true)
+	for _, m := range c.members {
+		c.requireCosignature(m, 0)
+	}
+}
+
+func TestPolicyThatTheLedgerNeverHadIsNotConfirmed(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m, forged := c.members[0], protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1)
+	forged.OnlineKey = protocoltest.NewKey("thief").Public()
+	forged.Approvals = protocoltest.Approve(forged.Statement(), append(protocoltest.ListRoots(1), "owner")...)
+	c.appendPolicy(forged)
+	c.runCosignedBlocks(1, true)
+	c.requireSuspension(m, audit.SuspensionUnknownPolicy)
+	c.finalizePolicy()
+	c.requireSuspension(m, audit.SuspensionUnknownPolicy)
+	if _, _, err := m.core.ClaimRecords([]string{"p0/key"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
+		t.Fatalf("a read has the error %v; expected CodeUnavailable", err)
+	}
 }

@@ -34,6 +34,8 @@ type Summary struct {
 	AcknowledgmentEpoch uint64
 	// ActiveSequence is that of a configuration before which the sender has durably stopped cosigning.
 	ActiveSequence uint64
+	// PolicySequence is that of the latest owner policy that the sender has seen in a final block.
+	PolicySequence uint64
 	// LastHead extends every head that the sender has cosigned.
 	LastHead protocol.TreeHead
 	// Proposal extends the sender's log, or is zero.
@@ -57,6 +59,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	c.Version(protocol.FormatVersion)
 	c.Uint(&s.AcknowledgmentEpoch)
 	c.Uint(&s.ActiveSequence)
+	c.Uint(&s.PolicySequence)
 	s.LastHead.Code(c)
 	s.Proposal.Code(c)
 	c.Bool(&s.IsComplete)
@@ -74,6 +77,7 @@ func (s *Summary) Code(c *wire.Codec) {
 // peerAnswer describes a peer's latest complete summary.
 type peerAnswer struct {
 	epoch, activeSequence uint64
+	policySequence        uint64
 	overflowEpoch         *uint64
 }
 
@@ -105,7 +109,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 // Summarize records and answers a peer's poll, also during recovery. needsAll is the peer's NeedsCompleteSummary.
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
-	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, LastHead: c.getLastHead(), IsComplete: true}
+	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, PolicySequence: c.policy.getSequence(), LastHead: c.getLastHead(), IsComplete: true}
 	summary.Cosignature, summary.Deletions = c.GetLastCosignature(), c.ListForcedDeletions()
 	status := c.config.Log.GetStatus()
 	if summary.Proposal = status.Proposal; status.Checkpoint.Size > 0 {
@@ -144,7 +148,7 @@ func (c *Core) NeedsCompleteSummary(peer protocol.PublicKey) bool {
 
 // ReceiveSummary adopts the answer of peer to a request made since this core was created.
 func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
-	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.OverflowEpoch}
+	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.PolicySequence, summary.OverflowEpoch}
 	c.recordHandoverAnswer(peer, answer, summary.LastHead)
 	c.adoptDeletions(peer, summary)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)

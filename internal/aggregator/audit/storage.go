@@ -21,6 +21,7 @@ const (
 	kindHandover     = 'k'
 	kindMinReadSize  = 'm'
 	kindNewDisk      = 'n'
+	kindPolicy       = 'o'
 	kindCosignatures = 'q'
 	kindSegment      = 's'
 	kindStartVotes   = 't' // of earlier releases; ignored
@@ -133,6 +134,8 @@ func (c *Core) restoreValue(write effect.Write) error {
 		value = &c.handover
 	case kindNewDisk:
 		value = &c.newDisk
+	case kindPolicy:
+		value = &c.policy
 	case kindCosignatures:
 		value = c.confirmations
 	case kindView:

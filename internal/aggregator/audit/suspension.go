@@ -15,20 +15,27 @@ type Suspension string
 
 // Causes of a suspension.
 const (
-	SuspensionEvidence      Suspension = "evidence"
-	SuspensionRetired       Suspension = "retired"
-	SuspensionRecovering    Suspension = "recovering"
-	SuspensionNotMember     Suspension = "not_member"
-	SuspensionHandover      Suspension = "handover"
-	SuspensionMissingView   Suspension = "missing_view"
-	SuspensionMissingValue  Suspension = "missing_value"
-	SuspensionOverdue       Suspension = "overdue"
-	SuspensionWriteWithheld Suspension = "write_withheld"
+	SuspensionEvidence       Suspension = "evidence"
+	SuspensionRetired        Suspension = "retired"
+	SuspensionRecovering     Suspension = "recovering"
+	SuspensionNotMember      Suspension = "not_member"
+	SuspensionHandover       Suspension = "handover"
+	SuspensionMissingView    Suspension = "missing_view"
+	SuspensionMissingValue   Suspension = "missing_value"
+	SuspensionOverdue        Suspension = "overdue"
+	SuspensionWriteWithheld  Suspension = "write_withheld"
+	SuspensionPolicyWithheld Suspension = "policy_withheld"
+	SuspensionUnknownPolicy  Suspension = "unknown_policy"
 )
 
 // IsStatusNormal reports whether the node is a working member that knows of no evidence, retirement or successor.
 func (s Suspension) IsStatusNormal() bool {
-	return s == "" || s == SuspensionMissingView || s == SuspensionMissingValue || s == SuspensionWriteWithheld
+	return s == "" || s == SuspensionMissingView || s == SuspensionMissingValue || s.isCausedByWrites()
+}
+
+// isCausedByWrites reports whether s is about which writes the log has. Every other cause takes precedence.
+func (s Suspension) isCausedByWrites() bool {
+	return s == SuspensionWriteWithheld || s == SuspensionPolicyWithheld || s == SuspensionUnknownPolicy
 }
 
 // suspensionState holds the causes of a suspension that must outlast a restart.
@@ -86,7 +93,7 @@ func (c *Core) findSuspension() Suspension {
 	case c.findDueKey() != "":
 		return SuspensionWriteWithheld
 	}
-	return ""
+	return c.findPolicySuspension()
 }
 
 // hasMissingView makes no exception for replay lag. A view below the log's hashes is missing once a request for its proof has failed.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/internal/store/trie"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -25,6 +26,10 @@ type Overlay struct {
 	base *Mirror
 	// changed has the records that differ from those of the store.
 	changed map[string]*protocol.Write
+	// removed has the keys of RemoveRecord.
+	removed map[string]bool
+	// disownedKeys is the argument of DropRegistrations.
+	disownedKeys []protocol.PublicKey
 	// registrations has every replaced version of a registration, since a record may be signed under it.
 	registrations []protocol.Write
 	lookup        directory.Lookup
@@ -32,12 +37,12 @@ type Overlay struct {
 
 // NewOverlay returns an overlay without later writes.
 func (m *Mirror) NewOverlay() *Overlay {
-	return &Overlay{base: m, changed: map[string]*protocol.Write{}}
+	return &Overlay{base: m, changed: map[string]*protocol.Write{}, removed: map[string]bool{}}
 }
 
 // Clone returns an independent overlay with the same records.
 func (o *Overlay) Clone() *Overlay {
-	return &Overlay{base: o.base, changed: maps.Clone(o.changed), registrations: slices.Clone(o.registrations)}
+	return &Overlay{base: o.base, changed: maps.Clone(o.changed), removed: maps.Clone(o.removed), disownedKeys: o.disownedKeys, registrations: slices.Clone(o.registrations)}
 }
 
 // ApplyPage applies the valid writes of page, and passes every write to visit with the rule that it breaks, or "".
@@ -122,7 +127,7 @@ func (o *Overlay) GetActiveLog() (_ *protocol.Log, err error) {
 
 // ReadRecord returns nil for a key that was never written.
 func (o *Overlay) ReadRecord(key string) (*protocol.Write, error) {
-	if record := o.changed[key]; record != nil {
+	if record := o.changed[key]; record != nil || o.removed[key] {
 		return record, nil
 	}
 	if err := o.base.Store.Read(key, &o.lookup); err != nil || o.lookup.Proof.Record == nil {
@@ -144,9 +149,30 @@ func (o *Overlay) SetRecord(record *protocol.Write) error {
 	return nil
 }
 
+// RemoveRecord makes key one that was never written. No log does that, so ComputeRoot then visits every record.
+func (o *Overlay) RemoveRecord(key string) {
+	delete(o.changed, key)
+	o.removed[key] = true
+}
+
+// DropRegistrations makes CreateSuccessor omit the replaced registrations that signers have signed. No record may need them.
+func (o *Overlay) DropRegistrations(signers []protocol.PublicKey) { o.disownedKeys = signers }
+
 // ComputeRoot returns the state root of the records.
 func (o *Overlay) ComputeRoot() (protocol.Hash, error) {
-	return o.base.Store.ComputeStateRoot(maps.Values(o.changed))
+	if len(o.removed) == 0 {
+		return o.base.Store.ComputeStateRoot(maps.Values(o.changed))
+	}
+	state := trie.New()
+	defer state.Free()
+	err := o.VisitRecords(false, func(page *protocol.RecordsResponse) error {
+		for _, record := range page.Records {
+			state.Load(&trie.Leaf{TrieLeaf: protocol.TrieLeaf{KeyHash: protocol.HashKey(record.Write.Key), RecordHash: record.Write.Hash()}})
+		}
+		return nil
+	})
+	state.Rehash()
+	return state.Root(), err
 }
 
 // CreateSuccessor stores the records as the mirror's copy of a successor log, and verifies them against its descriptor. The caller closes the store.
@@ -172,7 +198,11 @@ func (o *Overlay) loadInitialState(store *directory.Store) error {
 		return err
 	}
 	defer loader.Close()
-	if err := o.VisitRecords(true, loader.AddRecords); err != nil {
+	if err := o.VisitRecords(true, func(page *protocol.RecordsResponse) error {
+		return loader.AddRecords(&protocol.RecordsResponse{Records: page.Records, Registrations: slices.DeleteFunc(slices.Clone(page.Registrations), func(registration protocol.Write) bool {
+			return slices.Contains(o.disownedKeys, registration.Signer)
+		})})
+	}); err != nil {
 		return err
 	}
 	return loader.FinishInitialState(nil)
@@ -231,7 +261,9 @@ func (o *Overlay) addStored(output *pageBuilder) error {
 		}
 		return page, nil
 	}, output.withValues, func(page *protocol.RecordsResponse) error {
-		page.Records = slices.DeleteFunc(page.Records, func(record protocol.WriteWithValue) bool { return o.changed[record.Write.Key] != nil })
+		page.Records = slices.DeleteFunc(page.Records, func(record protocol.WriteWithValue) bool {
+			return o.changed[record.Write.Key] != nil || o.removed[record.Write.Key]
+		})
 		if !lacksValues {
 			return output.visit(page)
 		}

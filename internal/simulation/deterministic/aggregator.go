@@ -47,6 +47,7 @@ type aggregator struct {
 	peerSources []logSource
 	isLogBehind bool
 	holder      *valueHolder
+	policies    policyLog
 	cosigningState
 
 	// The other fields are the state of the checks.
@@ -60,6 +61,7 @@ type aggregator struct {
 
 func newAggregator(w *world, index int) *aggregator {
 	a := &aggregator{world: w, index: index, aggregatorStorage: newAggregatorStorage(), causeMillis: map[suspensionCause]uint64{}}
+	a.policies = policyLog{logCopy: &a.log, world: w}
 	a.process = w.addProcess(fmt.Sprint("aggregator", index), a)
 	return a
 }
@@ -73,7 +75,7 @@ func (a *aggregator) start() {
 		stored = append(stored, effect.Write{Key: key, Value: a.disk.durable[key]})
 	}
 	config := audit.Config{
-		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.log,
+		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.policies,
 		SummarizeEpoch: a.summarizeEpoch, ScanStored: a.scanStored, Limits: w.plan.auditLimits,
 	}
 	core, err := audit.New(config, stored)
@@ -112,7 +114,7 @@ func (a *aggregator) summarizeEpoch(epoch uint64) protocol.BundleSummary {
 
 func (a *aggregator) tick() {
 	w := a.world
-	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && a.step(func() { a.core.UpdateLedger(update) }) {
+	if update, hasUpdate := a.follower.takeUpdate(); hasUpdate && a.step(func() { a.policies.addFinalPolicy(update.Final.GetSignedPolicy()); a.core.UpdateLedger(update) }) {
 		a.peerSources = a.listPeerSources()
 		isHidden := func(transaction []byte) bool { return bytes.Equal(transaction, w.cheater.hiddenCommitment) }
 		if w.cheater != nil && slices.ContainsFunc(update.Transactions, isHidden) {
@@ -157,6 +159,7 @@ func (a *aggregator) step(use func()) bool {
 		return false
 	}
 	a.checkRecovery()
+	a.checkPolicy(cosignature)
 	a.checkTransactions(effects.Transactions)
 	w.submitTransactions(a.process, effects.Transactions)
 	a.sendRequests(&effects)
