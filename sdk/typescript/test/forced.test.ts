@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DeletionForcedError, DeletionPendingError, MemoryStore, UnknownOutcomeError } from "../src/index.js";
+import { concatBytes } from "../src/protocol/bytes.js";
 import { followsVersion, holdsVersion, MAX_FORCED_SKIP, mayRepeatOperation, type Write } from "../src/protocol/write.js";
 import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet } from "./devnet.js";
@@ -80,6 +81,29 @@ test("a censored deletion stops confirmations, and a later put waits for it", as
   await assert.rejects(writer.get("demo/censored", { signal: AbortSignal.timeout(1000) }));
   await fault;
   assert.equal((await writer.get("demo/censored")).value, undefined);
+});
+
+test("a read is repeated if its confirmation follows an overdue deletion", async (context) => {
+  const writer = await openTestClient(context, devnet, {});
+  await writer.put("demo/held", "stolen");
+  const censor = async () => {
+    const fault = devnet.injectFault("censor-write", "--key", "demo/held", "--duration", "13s");
+    await sleep(1500); // The command prints nothing when the fault starts.
+    await assert.rejects(writer.delete("demo/held", { signal: AbortSignal.timeout(5000) }), DeletionForcedError);
+    await fault;
+    await writer.get("demo/held");
+  };
+  // An honest server signs no view during the censorship, so an earlier response without its confirmation stands for one.
+  let censorship: Promise<void> | undefined;
+  const transport = interceptRequests(async ({ url }, forward) => {
+    if (!url.endsWith("/confirmed-read")) return forward();
+    if (censorship) return censorship.then(() => forward());
+    const held = concatBytes(await forward({ url: url.replace("confirmed-", "") }), Uint8Array.of(0));
+    await (censorship ??= censor());
+    return held;
+  });
+  const reader = await openTestClient(context, devnet, { transport });
+  assert.equal((await reader.get("demo/held", { signal: AbortSignal.timeout(60_000) })).value, undefined);
 });
 
 test("a running put does not undo its client's later forced deletion", async (context) => {

@@ -3,7 +3,7 @@ import { Semaphore } from "../concurrency/semaphore.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { describeError, isFulfilled, tryCall } from "../protocol/check.js";
 import { type Codec, decode } from "../protocol/codec.js";
-import { type Confirmation, withConfirmation } from "../protocol/confirmation.js";
+import { type Confirmation, getMinReadSize, withConfirmation } from "../protocol/confirmation.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { Checkpoint, type Log } from "../protocol/log.js";
 import { type Frontier, ProvenRanges } from "../protocol/merkle.js";
@@ -227,9 +227,13 @@ export class Exchanger {
     return async () => {
       if (exchange.onStored) await call.scope.wait(exchange.onStored(response, log, hasConfirmation));
       await call.scope.wait(versions.saveRecords(observations.flatMap(({ entry, state }) => entry.write ?? state?.record ?? [])));
-      if (isReturned) return { response, isConfirmed: hasConfirmation, server, log };
-      if (!view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one
-      return { response, isConfirmed: await this.#recheckSession(call, log, enforcer.waitForView(call, view)), server, log };
+      if (!isReturned && !view?.isAwaited) throw RECONFIGURED; // the next attempt looks for a successor, and fails without one
+      const isConfirmed = !isReturned && view ? await this.#recheckSession(call, log, enforcer.waitForView(call, view)) : hasConfirmation;
+      // A smaller view may lack a forced deletion that was overdue when the read started, so the read is repeated.
+      const minReadSize =
+        hasConfirmation && confirmation ? getMinReadSize(confirmation) : Math.max(log.minReadSize, network.log.minReadSize);
+      if (isConfirmed && !call.isWrite && checkpoint.size < minReadSize) throw RECONFIGURED;
+      return { response, isConfirmed, server, log };
     };
   }
 
