@@ -22,6 +22,7 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"receipt": formattest.NewSample[storedReceipt](), "receipt key": []byte(makeReceiptKey(formattest.NewSample[protocol.Observation]())),
 		"suspension": formattest.NewSample[suspensionState](), "suspension key": []byte{kindSuspension},
 		"handover": formattest.NewSample[handover](), "handover key": []byte{kindHandover}, "start votes key": []byte{kindStartVotes},
+		"policy": formattest.NewSample[finalPolicy](), "policy key": []byte{kindPolicy},
 		"bundle key": []byte(makeBundleKey(formattest.NewSample[protocol.Bundle]())),
 	})
 }
