@@ -24,7 +24,7 @@ A reader instead fetches the chain when it meets an unknown key. The chain verif
 The contract orders policies, and an honest server takes only the final one. The other order would let a provider veto the replacement of a stolen root.
 The contract keeps only the latest policy, so `owner apply` does not post one while the log lacks its predecessor, and a migration can always add the missing one.
 
-One case stays open. A thief of the first key and the provider together can put another first policy into the log while the provider refuses the real one. `apply` then fails, `migrate` refuses the state, and the owner restores an export into a new cluster.
+One case stayed open, until the aggregators [enforced the policy](enforced-owner-policies.md). A thief of the first key and the provider together can put another first policy into the log while the provider refuses the real one. `apply` then fails, `migrate` refuses the state, and the owner restores an export into a new cluster.
 
 ## What the roots sign
 
