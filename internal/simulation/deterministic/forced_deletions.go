@@ -70,6 +70,9 @@ type deleter struct {
 	// serverCores has one for each start of a replica.
 	serverCores  map[any]*forcing.Core
 	checkedCount int
+	// appliedVersions has the version of each deletion below checkedSize in the main log.
+	appliedVersions map[protocol.OperationID]uint64
+	checkedSize     uint64
 	// hasDeletedEarly says that the key was live in the first quarter of the faults.
 	hasDeletedEarly, hasEnded bool
 }
@@ -77,7 +80,7 @@ type deleter struct {
 type acknowledgedDeletion struct{ version, timeMillis uint64 }
 
 func addDeleter(w *world) *deleter {
-	d := &deleter{world: w, serverCores: map[any]*forcing.Core{}}
+	d := &deleter{world: w, serverCores: map[any]*forcing.Core{}, appliedVersions: map[protocol.OperationID]uint64{}}
 	d.process = w.addProcess("deleter", d)
 	w.countEvent("forced deletions with " + string(w.plan.forcing))
 	return d
@@ -130,6 +133,10 @@ func (d *deleter) signOrdinaryDeletion() {
 	writes := []protocol.WriteWithValue{{Write: deletion}}
 	if w.drawChance(0.5) {
 		writes = append(writes, w.newWrite(version+2)...)
+		if put := &writes[1].Write; w.drawChance(0.5) {
+			put.SetPredecessor(&deletion)
+			w.identity.SignWrite(put, ownerKey)
+		}
 	}
 	w.countEvent("ordinary deletion beside a forced one")
 	r := drawElement(w.random, w.cluster.replicas...)
@@ -236,8 +243,20 @@ func (r *serverReplica) submitDeletions(member protocol.PublicKey, deletions []p
 	}
 }
 
+func (d *deleter) checkAppliedOnce() {
+	for w := d.world; d.checkedSize < w.main.checkpoint.Size; d.checkedSize++ {
+		if write := w.main.entries[d.checkedSize].Write; write != nil && write.Tombstone && w.findMutation(write).writer == nil {
+			if earlier, found := d.appliedVersions[write.OperationID]; found {
+				w.failf(Saved, "one deletion has versions %d and %d", earlier, write.Version)
+			}
+			d.appliedVersions[write.OperationID] = write.Version
+		}
+	}
+}
+
 func (d *deleter) check() {
 	w, mode := d.world, d.world.plan.forcing
+	d.checkAppliedOnce()
 	for ; d.checkedCount < len(w.confirmedOperations); d.checkedCount++ {
 		confirmed := w.confirmedOperations[d.checkedCount]
 		for _, deletion := range d.acknowledged {
