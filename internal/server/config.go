@@ -50,6 +50,8 @@ type Config struct {
 	Retention time.Duration `yaml:"retention,omitempty"`
 	// RaftLogBytes is how much applied Raft log is kept for lagging replicas (default 1/32 of the memory, from 128 MiB to 1 GiB).
 	RaftLogBytes int64 `yaml:"raft_log_bytes,omitempty"`
+	// idleTickInterval is how long the leader lets the log stand still. Only tests set it.
+	idleTickInterval time.Duration
 	// CacheBytes bounds the record and value cache (default 1/6 of the memory, from 512 MiB to 6 GiB).
 	CacheBytes int `yaml:"cache_bytes,omitempty"`
 	// ObjectStorage takes large values off the local disk, and keeps entries retrievable after Retention. It is off by
@@ -78,6 +80,7 @@ func (c *Config) WatchFile(path string) { c.watchedFile = path }
 // setDefaultSizes lets a machine that is large enough for ten times Woodvale's load keep all
 // of its records in the cache, and enough Raft log for a replica to restart without a snapshot.
 func (c *Config) setDefaultSizes(memoryBytes uint64) {
+	c.idleTickInterval = cmp.Or(c.idleTickInterval, time.Minute)
 	c.RaftLogBytes = cmp.Or(c.RaftLogBytes, int64(min(max(memoryBytes/32, 128<<20), 1<<30)))
 	c.CacheBytes = cmp.Or(c.CacheBytes, int(min(max(memoryBytes/6, directory.DefaultCacheBytes), 6<<30, math.MaxInt/2)))
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
+	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -22,6 +23,22 @@ func (r *replica) enforceRetention(ctx context.Context) error {
 				r.node.Logger.Error("cannot delete expired entries", "error", err)
 			}
 		}
+		return nil
+	})
+}
+
+// appendIdleTicks keeps an idle log growing. Every node keeps the last tile of entries with their values, and prunes only as the log advances.
+func (r *replica) appendIdleTicks(ctx context.Context) error {
+	var previousSize uint64
+	return wait.Repeat(ctx, r.config.idleTickInterval, func() error {
+		size := r.store.Size()
+		if size == previousSize && r.cluster.GetStatus().Leader == r.key && r.sequencer.checkServing() == nil && r.ledger.checkRetirement(false) == nil {
+			tree := protocol.NewBatchTree([]protocol.Hash{{}})
+			r.submit(requestGroup{readsTree: tree}, &sequencing.Submission{ReadsRoot: tree.Root()})
+			r.node.FlushPeers()
+			size++
+		}
+		previousSize = size
 		return nil
 	})
 }

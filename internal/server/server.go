@@ -236,6 +236,7 @@ func (r *replica) openStorage(ctx context.Context, membership replication.Member
 	r.cluster, err = cluster.Open(cluster.Options{
 		Node: r.node, Store: r.store, StateMachine: r, LogID: r.log.ID, Configured: membership, ElectionTimeout: r.config.ElectionTimeout,
 		FileSystem: r.config.fileSystem, LogPath: r.getPath(raftDirectoryName), LogBytes: r.config.RaftLogBytes, AgreedHeadPath: r.getPath(agreedHeadFileName),
+		LogRetention: max(r.config.Retention, directory.TileWidth*r.config.idleTickInterval),
 	})
 	return err
 }
@@ -256,7 +257,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	for _, task := range append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
 		r.enforceRetention, r.reloadMembership, r.uploadValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks,
+		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks, r.appendIdleTicks,
 	) {
 		group.Go(func() error { return task(ctx) })
 	}

@@ -57,6 +57,8 @@ type Options struct {
 	Store        *directory.Store
 	StateMachine StateMachine
 	LogID        protocol.Hash
+	// LogRetention is the age limit of the applied Raft log.
+	LogRetention time.Duration
 	// Configured is the membership in this replica's configuration.
 	Configured      replication.Membership
 	ElectionTimeout time.Duration
@@ -110,7 +112,9 @@ func Open(options Options) (c *Cluster, err error) {
 	if c.initial, err = replication.DecodeApplied(status.Metadata); err != nil {
 		return nil, fmt.Errorf("directory store metadata: %w", err)
 	}
-	c.log, err = raftlog.Open(raftlog.Options{FileSystem: options.FileSystem, Path: options.LogPath, RetainedBytes: options.LogBytes, Applied: c.initial.Position})
+	c.log, err = raftlog.Open(raftlog.Options{
+		FileSystem: options.FileSystem, Path: options.LogPath, RetainedBytes: options.LogBytes, Retention: options.LogRetention, Applied: c.initial.Position,
+	})
 	if err != nil {
 		return nil, err
 	}

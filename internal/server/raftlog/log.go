@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
@@ -28,6 +29,8 @@ type Options struct {
 	Path       string
 	// RetainedBytes is how much of the applied log Compact keeps.
 	RetainedBytes int64
+	// Retention, unless 0, is the age from which Compact removes a sealed segment whatever the size. Sync seals one at half that age.
+	Retention time.Duration
 	// Applied is the last entry in the state machine. Unless the files contain it, the log restarts there.
 	Applied Position
 }
@@ -44,9 +47,10 @@ type Log struct {
 	encoder encoder
 	state   *raftpb.HardState
 	// needsSync is true if the unwritten records have more than a commit index.
-	needsSync bool
-	active    segment
-	file      vfs.File
+	needsSync       bool
+	active          segment
+	activeStartTime time.Time
+	file            vfs.File
 	// offset is where encoder.buffer is written.
 	offset int64
 	// spare receives the result of preallocating the next segment.
@@ -129,10 +133,14 @@ func (l *Log) Sync() error {
 		return nil
 	}
 	err := l.flush()
-	if err == nil && l.active.byteCount >= l.segmentBytes {
+	if err == nil && (l.active.byteCount >= l.segmentBytes || l.isExpired(2*time.Since(l.activeStartTime))) {
 		err = l.startSegment()
 	}
 	return err
+}
+
+func (l *Log) isExpired(age time.Duration) bool {
+	return l.options.Retention > 0 && age >= l.options.Retention
 }
 
 func (l *Log) flush() error {
@@ -165,11 +173,11 @@ func (l *Log) Reset(base Position) error {
 }
 
 // Compact removes old segments while more than factor times RetainedBytes
-// remain. It keeps the entries from durableIndex on, which the state machine has synced.
+// remain, and with factor 1 the expired ones. It keeps the entries from durableIndex on, which the state machine has synced.
 func (l *Log) Compact(durableIndex uint64, factor int64) error {
 	var baseIndex uint64
 	err := l.removeSegments(func(oldest segment, remainingBytes int64) bool {
-		if oldest.lastIndex >= durableIndex || remainingBytes < factor*l.options.RetainedBytes {
+		if oldest.lastIndex >= durableIndex || (remainingBytes < factor*l.options.RetainedBytes && (factor > 1 || !l.isExpired(time.Since(oldest.endTime)))) {
 			return false
 		}
 		baseIndex = max(baseIndex, oldest.lastIndex)

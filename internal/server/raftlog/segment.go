@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -27,6 +28,8 @@ type segment struct {
 	// lastIndex is the highest index of an entry in the file.
 	lastIndex uint64
 	byteCount int64
+	// endTime follows the last write of a sealed segment.
+	endTime time.Time
 }
 
 func (s *segment) add(next record) {
@@ -58,9 +61,10 @@ func (l *Log) replaySegments() (*contents, error) {
 		}
 	}
 	replayed, data, errs := new(contents), make([][]byte, len(names)), make([]error, len(names))
+	endTimes := make([]time.Time, len(names))
 	parallel.ForEach(len(names), len(names), func(index int) {
 		if _, err := strconv.ParseUint(names[index], 10, 64); err == nil {
-			data[index], errs[index] = l.readFile(names[index], index == lastIndex)
+			data[index], endTimes[index], errs[index] = l.readFile(names[index], index == lastIndex)
 		}
 	})
 	if err := errors.Join(errs...); err != nil {
@@ -73,7 +77,7 @@ func (l *Log) replaySegments() (*contents, error) {
 		}
 		l.active.number = number
 		if !l.IsDamaged {
-			summary := segment{number: number}
+			summary := segment{number: number, endTime: endTimes[index]}
 			isChained, err := replayed.replaySegment(data[index], &summary)
 			if err != nil {
 				return nil, fmt.Errorf("segment %s: %w", name, err)
@@ -90,23 +94,23 @@ func (l *Log) replaySegments() (*contents, error) {
 	return replayed, l.syncDirectory(fileSystem.PathDir(l.options.Path))
 }
 
-func (l *Log) readFile(name string, isLast bool) (data []byte, err error) {
+func (l *Log) readFile(name string, isLast bool) (data []byte, modificationTime time.Time, err error) {
 	file, err := l.options.FileSystem.OpenReadWrite(l.getPath(name), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, time.Time{}, err
 	}
-	data = make([]byte, info.Size())
+	data, modificationTime = make([]byte, info.Size()), info.ModTime()
 	// No segment follows one whose sync has failed.
 	if _, err = io.ReadFull(file, data); err == nil && isLast {
 		err = durable.RewriteRange(file, 0, info.Size())
 	}
 	// After a process crash the last records may be in the page cache only.
-	return data, errors.Join(err, file.SyncData())
+	return data, modificationTime, errors.Join(err, file.SyncData())
 }
 
 func (l *Log) syncDirectory(path string) error {
@@ -147,6 +151,7 @@ func (l *Log) startSegment() (err error) {
 		return fmt.Errorf("preallocate a Raft log segment in %q: %w", l.options.Path, err)
 	}
 	if file := l.file; file != nil {
+		l.active.endTime = time.Now()
 		l.mutex.Lock()
 		l.sealed, l.file = append(l.sealed, l.active), nil
 		l.mutex.Unlock()
@@ -158,7 +163,7 @@ func (l *Log) startSegment() (err error) {
 	if err != nil {
 		return err
 	}
-	l.file, l.active, l.offset = file, segment{number: l.active.number + 1}, 0
+	l.file, l.active, l.activeStartTime, l.offset = file, segment{number: l.active.number + 1}, time.Now(), 0
 	l.encoder.buffer = nil // releases the memory of a large entry
 	l.encoder.appendSegmentHeader()
 	if err := l.flush(); err != nil {

@@ -151,7 +151,7 @@ type leaderProcess struct {
 // checkLeader requires one leader for each term, also across restores, because Raft takes entries of equal positions to be equal.
 func (c *cluster) checkLeader(r *serverReplica) {
 	if status := r.replication.GetStatus(); status.Leader == r.key {
-		own := leaderProcess{r.name, uint64(r.incarnation)}
+		own := leaderProcess{r.name, r.incarnation}
 		if earlier, found := c.leaders[status.Term]; found && earlier != own {
 			c.world.failf(Rule, "%s leads term %d, which an earlier process of %s has led", r.name, status.Term, earlier.name)
 		}

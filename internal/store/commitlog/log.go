@@ -100,6 +100,13 @@ func (l *Log) Append(frame []byte) (fileStart uint64) {
 	return l.lastStart
 }
 
+// StartFile makes the next frame the first of a new file, so that the current one can be deleted.
+func (l *Log) StartFile() {
+	l.bufferMutex.Lock()
+	defer l.bufferMutex.Unlock()
+	l.lastStart = l.end.Load()
+}
+
 // createFile makes a new file the active one. It replaces any file at start atomically, because Open needs one there.
 func (l *Log) createFile(start uint64) error {
 	temporaryPath := l.fileSystem.PathJoin(l.path, "next.tmp")

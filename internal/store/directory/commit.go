@@ -193,6 +193,8 @@ func (d *database) flush() error {
 type obsoleteFiles struct {
 	starts []uint64
 	end    uint64
+	// isEveryFile says that only the active file remains, which has entries.
+	isEveryFile bool
 }
 
 // listObsoleteFiles returns the full files whose entries are all below firstIndex.
@@ -203,9 +205,10 @@ func (d *database) listObsoleteFiles(firstIndex uint64) (files obsoleteFiles) {
 	starts := d.log.Load().ListFiles()
 	for index, start := range starts[:len(starts)-1] {
 		if d.entryEnds[start] <= firstIndex {
-			files = obsoleteFiles{append(files.starts, start), starts[index+1]}
+			files = obsoleteFiles{starts: append(files.starts, start), end: starts[index+1]}
 		}
 	}
+	files.isEveryFile = len(files.starts) == len(starts)-1 && d.entryEnds[starts[len(starts)-1]] > 0
 	return files
 }
 

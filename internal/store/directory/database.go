@@ -60,6 +60,8 @@ type database struct {
 	// deletedIndex is an index below which entries may be missing from the commit log.
 	deletedIndex          atomic.Uint64
 	isSyncing, isFlushing atomic.Bool
+	// nextCompactionTime is the earliest Unix time, in nanoseconds, of the next compaction by expireQuietFiles.
+	nextCompactionTime atomic.Int64
 }
 
 // Sizes of the block cache, from which Pebble deducts its memtables.

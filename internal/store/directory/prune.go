@@ -34,6 +34,11 @@ func (s *Store) Prune(belowIndex uint64) error {
 		return err
 	}
 	scanned := s.current.Load()
+	if files.isEveryFile {
+		if err := s.database.expireQuietFiles(scanned.keyspace, scanned.logKeyspace); err != nil {
+			return err
+		}
+	}
 	firstIndex, replacedSize := scanned.state.Load().FirstIndex, uint64(wire.MaxUint)
 	if s.options.MayLackValues {
 		replacedSize = firstIndex // A later write may not be saved yet.

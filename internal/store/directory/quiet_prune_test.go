@@ -2,32 +2,63 @@ package directory
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-func TestPruneOfAQuietLogRemovesADeletedValueFromDisk(t *testing.T) {
-	f := newFixture(t, 1)
-	value := f.drawBytes(100)
-	f.sequence(f.makeWrite("key", value))
-	f.sequence(f.makeWrite("key", nil))
-	testutil.RequireNoError(t, f.store.Prune(f.store.Size()))
+// listFilesWith returns the files of the commit log and of the database that contain value.
+func (f *fixture) listFilesWith(t *testing.T, value []byte) (paths []string) {
 	testutil.RequireNoError(t, f.store.database.sync())
-	disk, directory := f.store.database.options.FS, f.store.database.joinPath("commits")
-	names, err := disk.List(directory)
-	testutil.RequireNoError(t, err)
-	var failure error
-	for _, name := range names {
-		file, err := disk.Open(disk.PathJoin(directory, name))
+	disk := f.store.database.options.FS
+	for _, directory := range []string{f.store.database.joinPath("commits"), f.store.database.joinPath("database")} {
+		names, err := disk.List(directory)
 		testutil.RequireNoError(t, err)
-		content, err := io.ReadAll(file)
-		testutil.RequireNoError(t, err)
-		if testutil.RequireNoError(t, file.Close()); bytes.Contains(content, value) {
-			failure = fmt.Errorf("commit log file %s still has the value", name)
+		for _, name := range names {
+			file, err := disk.Open(disk.PathJoin(directory, name))
+			if err != nil {
+				continue // Pebble deletes its tables in the background.
+			}
+			content, err := io.ReadAll(file)
+			testutil.RequireNoError(t, err)
+			if testutil.RequireNoError(t, file.Close()); bytes.Contains(content, value) {
+				paths = append(paths, disk.PathJoin(directory, name))
+			}
 		}
 	}
-	testutil.ExpectFailure(t, failure)
+	return paths
+}
+
+func TestPruneOfAQuietLogRemovesADeletedValueFromDisk(t *testing.T) {
+	f := newFixture(t, 1)
+	// An idle leader appends ticks, and each node prunes as they expire.
+	passRetentionPeriod := func() {
+		f.appendTicks(int(f.store.Size()) + TileWidth)
+		f.store.database.nextCompactionTime.Store(0)
+		testutil.RequireNoError(t, f.store.Prune(f.store.Size()-1))
+	}
+	value := f.drawBytes(100)
+	f.sequence(f.makeWrite("key", value), f.makeWrite("other", f.drawBytes(100)))
+	passRetentionPeriod()
+	passRetentionPeriod()
+	if paths := f.listFilesWith(t, value); len(paths) != 1 {
+		t.Fatalf("the current value is in the files %q; expected one table", paths)
+	}
+	f.sequence(f.makeWrite("key", nil))
+	brief := f.drawBytes(100)
+	f.sequence(f.makeWrite("brief", brief))
+	f.sequence(f.makeWrite("brief", nil))
+	passRetentionPeriod()
+	passRetentionPeriod()
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(time.Millisecond) {
+		paths := append(f.listFilesWith(t, value), f.listFilesWith(t, brief)...)
+		if len(paths) == 0 {
+			break
+		} else if time.Now().After(deadline) {
+			t.Fatalf("the files %q still have a deleted value", paths)
+		}
+	}
+	f.checkRecords(f.crashStore(0))
 }

@@ -1,0 +1,32 @@
+package directory
+
+import (
+	"context"
+	"time"
+)
+
+// compactionPauseFactor limits the forced compactions to about 2% of the time, which matters with a retention of seconds.
+const compactionPauseFactor = 50
+
+// expireQuietFiles does by time what further writes would do by volume (journal/bug-quiet-log-keeps-deleted-values.md). It ends the
+// active file of the commit log, which a later Prune then deletes, and compacts the tables that may hold replaced values.
+// It is due once that file is the only one, so once per retention period on a quiet log, and never on a busy one.
+func (d *database) expireQuietFiles(records, log keyspace) error {
+	d.log.Load().StartFile()
+	if err := d.commit(d.newBatch(), true); err != nil || time.Now().UnixNano() < d.nextCompactionTime.Load() {
+		return err
+	}
+	startTime := time.Now()
+	defer func() {
+		d.nextCompactionTime.Store(time.Now().Add(compactionPauseFactor * time.Since(startTime)).UnixNano())
+	}()
+	return d.runWrite(func() error {
+		err := d.flush() // Compact would wait for its own flush for ever if the disk is full.
+		for _, prefix := range [][2]byte{{byte(records), kindRecord}, {byte(records), kindLateValue}, {byte(log), kindSegment}} {
+			if begin, end := keyspace(prefix[0]).getKindBounds(prefix[1]); err == nil {
+				err = d.pebble.Compact(context.Background(), begin, end, false)
+			}
+		}
+		return err
+	})
+}
