@@ -14,6 +14,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [What a member does about heads without a checkpoint](member-obligations.md)
 - [Relaying the status](relayed-status.md)
 - [Reports of unconfirmed views](reports.md)
+- Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
 - [A provider that withholds its checkpoints](withheld-checkpoints.md)
 - Bug: [Concurrent reads on a slow link stopped a client](bug-accumulating-views.md)
 - Bug: [An aggregator never deleted the data of earlier logs](bug-aggregator-keeps-old-generations.md)

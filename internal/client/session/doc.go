@@ -19,7 +19,9 @@
 //     confirmation.
 //
 // The next member is asked after a failure, or once the attempt is late: after 1.5 s, or 2.75 s under require, and 25 ms for each receipt.
-// A late answer still counts. Until then, a member that answers 429 or has too few of its peers' signatures for an unmatched view is asked
+// The first f members that get a view share that timeout and 0.75 s, from when the view is due, and an attempt that keeps a view waiting
+// is late after one such share. A late answer still counts.
+// Until then, a member that answers 429 or has too few of its peers' signatures for an unmatched view is asked
 // again every 0.4 to 0.8 s, because another one would cost a handshake. After every member has failed, the delay between attempts is 0.25 s
 // and doubles with each further round up to 4 s, less a random share of up to half, and each repeat also asks the provider for the
 // confirmation. New reads under require pause while a report has had fewer than f + 1 signatures for 1 s, or an earlier call has waited

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"time"
+
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -12,6 +14,8 @@ type report struct {
 	view *pendingView
 	// isAwaited says that a call waits for the view, and isRequired that one has PolicyRequire.
 	isAwaited, isRequired bool
+	// dueAt is Never except for the first report of a view.
+	dueAt time.Duration
 	// isTrusted says that TrustReport has applied the answers.
 	isTrusted bool
 	// answered have returned an answer themselves, failed an error, and late neither in time.
@@ -35,6 +39,11 @@ func (t *reportTally) addTally(other reportTally) {
 		t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping,
 		t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize),
 	}
+}
+
+// getFaultCount returns f, or 1 if that is more.
+func (r *report) getFaultCount() int {
+	return max(len(r.cosigners.Group)-r.cosigners.Group.Quorum(), 1)
 }
 
 // hasHonestMember reports whether members has f+1.

@@ -75,7 +75,7 @@ func (c *Core) openReports(now time.Duration, view *pendingView) {
 		r.member = 1 + int(c.config.GenerateHash()[0])
 	}
 	view.dropReports()
-	template := report{cosigners: cosigners, view: view, isAwaited: view.isAwaited, isRequired: view.isRequired, message: protocol.ViewReport{
+	template := report{cosigners: cosigners, view: view, dueAt: Never, isAwaited: view.isAwaited, isRequired: view.isRequired, message: protocol.ViewReport{
 		Log: c.log.ID, View: view.checkpoint, OmitsEvidence: c.state.Violation != "" && c.config.ContinueAfterViolation,
 	}}
 	view.reports = []*report{new(template)}
@@ -99,7 +99,7 @@ func (c *Core) openReports(now time.Duration, view *pendingView) {
 func (c *Core) getReportTime() time.Duration {
 	r := &c.reporter
 	if r.attempt != nil {
-		return r.attempt.lateAt
+		return c.getLateTime()
 	}
 	earliest := Never
 	if len(r.reports) > 0 {
@@ -116,7 +116,7 @@ func (c *Core) getReportTime() time.Duration {
 // advanceReports starts the next attempt if one is due. Views wait for the running one, so that linked ones share a report.
 func (c *Core) advanceReports(now time.Duration) {
 	r := &c.reporter
-	if r.attempt != nil && now >= r.attempt.lateAt {
+	if r.attempt != nil && now >= c.getLateTime() {
 		for _, sent := range r.attempt.reports {
 			sent.late |= 1 << r.attempt.member &^ (sent.answered | sent.failed)
 		}
@@ -128,10 +128,12 @@ func (c *Core) advanceReports(now time.Duration) {
 	}
 	for _, view := range c.confirmation.views {
 		if view.awaitsReport() && now >= view.reportAt {
+			dueAt := view.getDueTime()
 			if view.reportAt = Never; view.step != stepEnded {
 				view.step, view.reportedSequence = stepAggregators, c.log.FindConfiguration(c.log.Epoch).Sequence
 			}
 			c.openReports(now, view)
+			view.reports[0].dueAt = dueAt
 		}
 	}
 	if c.removeClosedReports(); len(r.reports) > 0 && now >= r.repeatAt {
@@ -152,6 +154,7 @@ func (c *Core) startAttempt(now time.Duration) {
 	if r.failureCount > 0 {
 		receiptLimit = protocol.MaxUploadedReceipts
 	}
+	r.prioritizeDueViews(receiptLimit)
 	first := r.reports[0]
 	if first.hasAllMembers(first.round) {
 		first.round = 0
@@ -184,11 +187,11 @@ func (c *Core) startAttempt(now time.Duration) {
 	if r.failureCount >= len(group) && c.state.Violation == "" {
 		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: first.message.View.TreeHead})
 	}
-	timeout := requiredReportTimeout
-	if slices.ContainsFunc(attempt.reports, func(sent *report) bool { return !sent.isRequired }) {
-		timeout = reportTimeout
-	}
+	timeout := getReportTimeout(!slices.ContainsFunc(attempt.reports, func(sent *report) bool { return !sent.isRequired }))
 	attempt.lateAt, r.attempt = now+timeout+time.Duration(receiptCount)*receiptUploadTime, attempt
+	for _, sent := range attempt.reports {
+		attempt.lateAt = min(attempt.lateAt, max(sent.getDeadline(1<<attempt.member), now+minAttemptTime))
+	}
 	if r.stayUntil != 0 {
 		attempt.lateAt = min(attempt.lateAt, r.stayUntil)
 	}

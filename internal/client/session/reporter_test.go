@@ -63,6 +63,8 @@ func TestReportGoesToAnotherMemberUnlessTheAnswerSuffices(t *testing.T) {
 			h.advanceClock(2800 * time.Millisecond)
 			isNext := func(repeat *session.ReportRequest) bool { return repeat.Member == (request.Member+1)%4 }
 			expectEqual(t, "the next member is asked", slices.ContainsFunc(h.requests.Reports, isNext), test.isRepeated)
+			h.restartCore()
+			expectEqual(t, "the violation is stored", errors.Is(h.CheckOperation(), clienterror.ErrViolation), test.outcome == "failed")
 		})
 	}
 }

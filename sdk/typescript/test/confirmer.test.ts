@@ -1,6 +1,8 @@
 // The timing of the confirmation steps in virtual time, and the judgment of report answers.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { Report } from "../src/client/report.js";
+import type { KeptReceipt } from "../src/client/session.js";
 import type { TransportRequest } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
 import { Cosigners } from "../src/protocol/confirmation.js";
@@ -71,6 +73,34 @@ for (const [name, answer, memberCount] of [
       await sleep(6500);
       assert.equal(new Set(requests.map(({ host }) => host)).size, memberCount);
       await stop();
+    }));
+}
+
+for (const [name, receiptCount, answerDelayMs] of [
+  ["answers a decoy slowly", 0, 2700],
+  ["holds a decoy with many receipts", 256, 60_000],
+] as const) {
+  test(`a member that ${name} keeps the next view from the others for at most 3.6 s`, (context) =>
+    runInVirtualTime(context, async () => {
+      context.mock.method(Report.prototype, "encodeRequest", function (this: Report) {
+        return Uint8Array.of(this.view.size);
+      });
+      let honestTime = Infinity;
+      const { confirmer, requests, stop } = assembleReporter(context, async (request) => {
+        const isFaulty = new URL(request.url).host === getElement(requests, 0).host;
+        if (isFaulty) await (request.body[0] === 1 ? sleep(answerDelayMs) : waitForAbort(request));
+        else if (request.body[0] === 2) honestTime = Math.min(honestTime, Date.now());
+        return encodeUnsignedAnswer("unknown", 0, 1, 2);
+      });
+      confirmer.addView(
+        { ...awaitedView, isRequired: true, receipts: Array.from({ length: receiptCount }, () => ({}) as KeptReceipt) },
+        [],
+      );
+      await sleep(10);
+      confirmer.addView({ ...awaitedView, isRequired: true, checkpoint: { ...checkpoint, size: 2 } }, []);
+      await sleep(61_000);
+      await stop();
+      assert.ok(honestTime <= 3600, `an honest member got the view after ${honestTime} ms`);
     }));
 }
 

@@ -90,6 +90,7 @@ export class Confirmer {
     const { network } = context;
     this.#reuseStatus = shareCall(network.checkStatus, network.epochMs * STATUS_REUSE_FRACTION);
     this.reporter = new Reporter(network, {
+      onAttemptStart: () => this.#startDueQueries(),
       onAnswer: (report) => runDetached(this.#applyReport(report)),
       onAttemptEnd: (reports, hasAllFailed) => {
         // A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
@@ -139,7 +140,7 @@ export class Confirmer {
       step: view.isAwaited || hasAskedProvider ? "provider" : "idle",
       providerAt:
         receipts.length >= URGENT_RECEIPT_COUNT ? 0 : Math.min(startAt + PROVIDER_DELAY_MS, ...idle.map(({ providerAt }) => providerAt)),
-      reportAt: view.isAwaited ? 0 : Math.min(startAt + REPORT_DELAY_MS, ...idle.map(({ reportAt }) => reportAt)),
+      reportAt: Math.min(view.isAwaited ? performance.now() : startAt + REPORT_DELAY_MS, ...idle.map(({ reportAt }) => reportAt)),
     };
     this.#views = [...this.#views.filter((other) => !replaced.includes(other)), added];
     this.#startDueQueries();
@@ -211,9 +212,10 @@ export class Confirmer {
     for (const view of this.#views.filter(({ step }) => step === "idle" || step === "provider")) {
       if (mayQuery && now >= view.reportAt) {
         view.step = "aggregators";
-        runDetached(this.#askAggregators(view));
+        runDetached(this.#askAggregators(view, view.reportAt));
         continue;
       }
+      this.reporter.limitAttempt(view.reportAt, view.isRequired ?? false);
       if (view.step === "idle" && now >= view.providerAt) {
         view.step = "provider";
         runDetached(this.#askProvider(view));
@@ -225,15 +227,16 @@ export class Confirmer {
 
   async #askProvider(view: PendingView): Promise<void> {
     if (await queryProvider(this.context.network, view.checkpoint)) return this.confirmViews(view.checkpoint);
-    view.reportAt = 0;
+    view.reportAt = Math.min(view.reportAt, performance.now());
     this.#startDueQueries();
   }
 
-  async #askAggregators(view: PendingView): Promise<void> {
+  async #askAggregators(view: PendingView, dueAt = Infinity): Promise<void> {
     const { network, options } = this.context;
     if (view.log !== network.log.id) return this.#endView(view, "ended");
     const { sequence } = network.getCosigners();
     const reports = this.#openReports(view);
+    getElement(reports, 0).dueAt = dueAt;
     await this.reporter.changes.waitUntil(network.scope, () => reports.every(({ isOpen, isDecided }) => !isOpen || isDecided));
     for (const report of reports) await this.#applyReport(report);
     if (view.step === "confirmed") return;

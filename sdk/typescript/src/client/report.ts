@@ -23,6 +23,8 @@ export class Report {
   hasEvidence = false;
   /** Ends the repeats. Answers in flight still count as confirmations and as evidence. */
   isDropped = false;
+  /** When the view was due. Only its first report has that time. */
+  dueAt = Infinity;
 
   /** `isAwaited` says that a call waits for the view, and `isRequired` that one has the policy "require". */
   constructor(

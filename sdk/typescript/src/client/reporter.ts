@@ -11,6 +11,13 @@ const ATTEMPT_TIMEOUT_MS = 1500;
 const UPLOAD_MS_PER_RECEIPT = 25;
 /** Replaces the timeout under "require", whose reports start without a delay. In a burst of reports, leaving a slow member costs a handshake. */
 const REQUIRED_ATTEMPT_TIMEOUT_MS = 2750;
+/**
+ * The first f members that get a view share one timeout and this margin, from when the view is due.
+ * So neither they nor earlier reports can keep it from an honest member until its page is closed.
+ */
+const DEADLINE_MARGIN_MS = 750;
+/** Applies even after that deadline. */
+const MIN_ATTEMPT_MS = 500;
 /** An overloaded member gets the report again after one to two such delays, while the timeout lasts. */
 const BUSY_DELAY_MS = 400;
 /** Only releases a request. */
@@ -23,8 +30,21 @@ const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
 /** The time without an acknowledged report, or of a call's retries, after which reads under "require" pause. */
 const READ_PAUSE_DELAY_MS = 1000;
 
+/** Returns the part of the timeout that each of the first f members has. */
+function getShareMs({ cosigners }: Report, isRequired: boolean): number {
+  return (isRequired ? REQUIRED_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS) / Math.max(cosigners.group.length - cosigners.quorum, 1);
+}
+
+/** Returns when `member`, or else the next one that gets `report`, is late at the latest. */
+function getDeadline(report: Report, member?: number): number {
+  const asked = new Set([...report.finished, member ?? -1]);
+  if (report.hasHonestMember(asked)) return Number.MAX_VALUE;
+  return Math.min(report.dueAt + asked.size * getShareMs(report, report.isRequired) + DEADLINE_MARGIN_MS, Number.MAX_VALUE);
+}
+
 /** What a {@link Reporter} tells its owner. */
 export interface ReportListener {
+  onAttemptStart(): void;
   onAnswer(report: Report): void;
   /** Follows each attempt. `hasAllFailed` says that the attempts since the last success have asked every member. */
   onAttemptEnd(reports: Report[], hasAllFailed: boolean): void;
@@ -40,6 +60,9 @@ export class Reporter {
   #reports: Report[] = [];
   /** The reports of the attempt that is in flight and not late. */
   #attempt: Report[] | undefined;
+  /** When that attempt is late, and what then ends it. */
+  #lateAt = 0;
+  #markLate: () => void = () => undefined;
   /** The next member to ask, as an index in the client's order of the group. */
   #rank = 0;
   #failureCount = 0;
@@ -79,6 +102,18 @@ export class Reporter {
     if (!this.#stayUntil) queueMicrotask(() => this.#startAttempt());
   }
 
+  /** Makes the attempt in flight late before it has kept a view that is due at `dueAt` waiting for long. */
+  limitAttempt(dueAt: number, isRequired: boolean): void {
+    const lateAt = this.#attempt ? dueAt + getShareMs(getElement(this.#attempt, 0), isRequired) : Infinity;
+    if (lateAt < this.#lateAt) this.#setLateTime(lateAt);
+  }
+
+  #setLateTime(lateAt: number): void {
+    clearTimeout(this.#timer);
+    this.#lateAt = lateAt;
+    this.#setTimer(this.#markLate, lateAt - performance.now());
+  }
+
   /** Sends each open report to every member from now on, because the client cannot repeat it. */
   startClosing(): void {
     [this.#isClosing, this.#attempt, this.#stayUntil] = [true, undefined, 0];
@@ -92,7 +127,7 @@ export class Reporter {
     const { group, sequence } = network.getCosigners();
     // Replaced members may never answer.
     for (const report of this.#reports) report.isDropped ||= report.cosigners.sequence !== sequence;
-    this.#reports = this.#reports.filter(({ isOpen }) => isOpen);
+    this.#reports = this.#reports.filter(({ isOpen }) => isOpen).sort((left, right) => getDeadline(left) - getDeadline(right));
     this.changes.notifyAll();
     const first = this.#reports[0];
     if (!first) return;
@@ -107,18 +142,20 @@ export class Reporter {
     );
     // Reports that keep failing must not hold up the others.
     [this.#attempt, this.#reports] = [attempt, [...this.#reports.filter((report) => !attempt.includes(report)), ...attempt]];
-    const markLate = () => {
+    this.#markLate = () => {
       for (const report of attempt) if (!report.finished.has(member)) [report.awaited, report.finished].forEach((set) => set.add(member));
       this.#endAttempt(attempt);
     };
     const timeoutMs = attempt.every(({ isRequired }) => isRequired) ? REQUIRED_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
-    const lateAt = Math.min(performance.now() + timeoutMs + receiptCount * UPLOAD_MS_PER_RECEIPT, this.#stayUntil || Infinity);
-    this.#setTimer(markLate, lateAt - performance.now());
+    const now = performance.now();
+    const deadline = Math.max(Math.min(...attempt.map((report) => getDeadline(report, member))), now + MIN_ATTEMPT_MS);
+    this.#setLateTime(Math.min(now + timeoutMs + receiptCount * UPLOAD_MS_PER_RECEIPT, deadline, this.#stayUntil || Infinity));
+    this.listener.onAttemptStart();
     const requests = attempt.flatMap((report) => {
       report.round.add(member);
       return (this.#isClosing ? order : [member]).map((target) => this.#sendReport(report, target, target === member));
     });
-    runDetached(Promise.all(requests).then((areBusy) => this.#endAttempt(attempt, areBusy.includes(true) ? lateAt : 0)));
+    runDetached(Promise.all(requests).then((areBusy) => this.#endAttempt(attempt, areBusy.includes(true) ? this.#lateAt : 0)));
   }
 
   #setTimer(callback: () => void, delayMs: number): void {
