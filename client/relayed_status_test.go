@@ -112,7 +112,7 @@ func TestValidatorsAreAskedOnlyAfterEnoughAggregatorsToIncludeAnHonestOne(t *tes
 	f.intercept(editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) { *response = *replayed }), slices.Concat(f.servers, f.aggregators)...)
 	expectEqual(t, "confirmed", f.get(f.newClient(client.Options{ManualAttestation: true}), "key").Confirmed, true)
 	expectEqual(t, "asked aggregators", f.countCalls(protocol.RouteRelayStatus, f.aggregators...), 2)
-	expectEqual(t, "enough validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) >= f.genesis.GetValidatorWitnessCount(), true)
+	expectEqual(t, "enough validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) >= f.genesis.GetValidatorQuorum(), true)
 }
 
 func TestOverloadedValidatorsAreNoOutageOfTheLedger(t *testing.T) {

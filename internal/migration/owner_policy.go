@@ -34,12 +34,13 @@ func (s *replayedState) installPolicy(policy *protocol.SignedPolicy, ownerKey *p
 	}
 	var foreignKeys []protocol.PublicKey
 	for stored := log.GetPolicy(); !bytes.Equal(stored.Statement(), expected.Statement()); stored = log.GetPolicy() {
-		if stored.Sequence >= expected.Sequence {
+		switch {
+		case stored.Sequence >= expected.Sequence:
 			foreignKeys = append(foreignKeys, stored.OnlineKey)
 			s.RemoveRecord(protocol.FormatPolicyKey(stored.Sequence))
-		} else if !log.HasFormat2() || log.VerifyPolicy(stored, policy) != nil {
+		case !log.HasFormat2() || log.VerifyPolicy(stored, policy) != nil:
 			return fmt.Errorf("the log has owner policy %d with online key %s, which is neither the ledger's nor the one before it; restore an export into a new cluster", stored.Sequence, stored.OnlineKey)
-		} else {
+		default:
 			write := protocol.NewPolicyWrite(policy)
 			log.SignWrite(write, protocol.GenerateKey())
 			if err := s.SetRecord(write); err != nil {
