@@ -26,7 +26,7 @@
 - That the checker only had to allow a gap. After a real outage, a put that its client's forced deletion had ended reported a conflict at a skipped version, which the checker took for a version that existed.
 - That a copied store explained a client that never finished after a flood of 46 s, which was then cut to 15 s. In seed 71, the simulated server failed a whole request if one large write had no holder, so a chain behind a conflict never saw that conflict. A real server refuses only that write. With the model corrected, 200 seeds pass with the full flood.
 
-**Open: both copies can apply.** Members could drop a forced copy once their log has the ordinary deletion. But the copy stays valid, so one faulty member could then submit it over any later put, also after the call. A fix needs a transition rule that knows the key's last deletion, or one signature for both paths.
+**Later changes.** Both copies could apply, until the rule in [A deletion applies once](forced-deletion-applies-once.md). Cosignatures have gained a [minimum read size](minimum-read-size.md).
 
 **Cost.** An outbox on a copied store searches consecutive versions, and so needs one read for each forced deletion of its key.
 

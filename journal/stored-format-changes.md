@@ -7,6 +7,8 @@ Every release must open all that an earlier one stored, and none can be downgrad
 | Validator's `ledger/` | The upgrade transaction, the contract state of rules versions 2 to 4, `start` and `abort` reports, reports without values, and in `depth` mode votes and proposals. The second release cannot execute version 3 |
 | Log and records, also a mirror's | Layout 2, with a commit log. The first start copies up to about 32 MiB of entries there, and survives a power loss. The layout has version 127 meanwhile, which earlier releases refuse. History pages are unchanged. A snapshot without an agreed root has the frames `t`, `u` and `r`, but only on a route that earlier releases do not use |
 | Aggregator's audit state | Key kind `o`: the latest final owner policy, and the log's size at its arrival |
+| Both SDKs' outboxes | A flag for a deletion with a forced copy; in TypeScript a trailing field |
+| Aggregator's audit state | Key kind `m` for the minimum read size. A pending deletion has the log's size when it became overdue |
 | Server's `raft/` and `directory/` | Submissions with references in place of values over 32 KiB; key kind `p` for the values that they pin |
 | Server's `directory/` | The Raft metadata of a new cluster has version 2: an 8-byte cluster ID, and then version 1. An existing cluster keeps version 1. The key of a pin also has its write's key hash and version |
 | Server's `raft/` | Batch version 3, in which a reference has an availability certificate. Batches with large values or plain references still apply. A proposal that starts with a zero byte and version 1 has entries loaded from the aggregators |
