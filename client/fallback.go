@@ -35,7 +35,9 @@ const (
 	// A read that has lasted probeDelay starts a probe of the provider, and so does a read during an outage, every probeDelay.
 	probeDelay = 500 * time.Millisecond
 	// probeTimeout bounds a probe, besides its round trips.
-	probeTimeout        = time.Second
+	probeTimeout = time.Second
+	// A read that has lasted memberHedgeDelay, besides its round trips, also goes to the aggregators. A provider may answer every probe and withhold or pad the value.
+	memberHedgeDelay    = 2 * time.Second
 	memberRetryInterval = 100 * time.Millisecond
 )
 
@@ -123,7 +125,7 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 	}
 }
 
-// readUntilOutage is readFromProvider that fails with the probe's error once there is an outage.
+// readUntilOutage is readFromProvider that is hedged at the aggregators, and fails with the probe's error once there is an outage.
 func (c *Client) readUntilOutage(ctx context.Context, queries []protocol.KeyQuery, items []Item) error {
 	available := c.providerMonitor.getAvailability()
 	if available.Err() == nil {
@@ -133,7 +135,22 @@ func (c *Client) readUntilOutage(ctx context.Context, queries []protocol.KeyQuer
 		defer time.AfterFunc(probeDelay, func() {
 			_ = wait.Repeat(readCtx, probeDelay, func() error { c.probeProvider(queries[0].Key); return nil }) // It ends with the read.
 		}).Stop()
-		if err := c.readFromProvider(readCtx, queries, items); err == nil || available.Err() == nil {
+		hedgedItems := make(chan []Item, 1)
+		defer time.AfterFunc(c.network.roundTrip.ExtendTimeout(memberHedgeDelay), func() {
+			hedged := make([]Item, len(items))
+			for c.readFromMembers(readCtx, queries, hedged) != nil {
+				if wait.Sleep(readCtx, memberHedgeDelay) != nil {
+					return
+				}
+			}
+			hedgedItems <- hedged
+			cancel()
+		}).Stop()
+		err := c.readFromProvider(readCtx, queries, items)
+		if err != nil && len(hedgedItems) > 0 {
+			copy(items, <-hedgedItems)
+			return nil
+		} else if err == nil || available.Err() == nil {
 			return err
 		}
 	}

@@ -8,7 +8,6 @@ import { decode, encode } from "../src/protocol/codec.js";
 import { findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
 import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
-import { expectFailure } from "./expected-failure.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
@@ -79,7 +78,7 @@ test("a read outlasts a provider that answers probes and withholds the value", a
     return response.length < 100_000 || request.url.endsWith("/v1/member-read") ? response : waitForAbort(request);
   });
   const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
-  await expectFailure(() => assert.doesNotReject(reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })));
+  assert.ok((await reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })).fromAggregators);
 });
 
 test("an unknown fallback is refused", async () => {

@@ -1,7 +1,7 @@
 import { runDetached, Scope } from "../concurrency/scope.js";
 import { shareCall } from "../concurrency/shared-call.js";
 import { hasCode, TallyrodError } from "../errors.js";
-import { describeError, getElement } from "../protocol/check.js";
+import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import { ANY_VERSION, type KeyQuery } from "../protocol/receipt.js";
 import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
@@ -14,7 +14,13 @@ import { DeletionPendingError, type Item } from "./results.js";
 /** A read that has lasted this long starts a probe of the provider, and so does a read during an outage, at this interval. */
 const PROBE_DELAY_MS = 500;
 const PROBE_TIMEOUT_MS = 1000;
+/** A read that has lasted this long, besides its round trips, also goes to the aggregators. A provider may answer every probe and withhold or pad the value. */
+const MEMBER_HEDGE_DELAY_MS = 2000;
 const RETRY_INTERVAL_MS = 100;
+
+function isFinal(memberError: unknown): boolean {
+  return memberError instanceof DeletionPendingError || getHttpStatus(memberError) === TOO_LARGE_STATUS;
+}
 
 /** Reads from the aggregators while the provider fails. A probe reads a record without its value, so a long download is no outage. */
 export class FallbackReader {
@@ -32,7 +38,6 @@ export class FallbackReader {
 
   /** Is {@link readItems} with the fallback. */
   async read(call: Call, queries: KeyQuery[]): Promise<Item[]> {
-    const { network } = this.context;
     const { scope } = call;
     const startProbe = () => {
       this.#probedKey = getElement(queries, 0).key;
@@ -49,13 +54,10 @@ export class FallbackReader {
         providerError = error;
       }
       startProbe();
-      const configurations = network.listConfigurations(network.log.id);
-      const failureCount = this.#failureCount;
       try {
-        return await readFromMembers(network, scope, getElement(configurations, failureCount % configurations.length), queries);
+        return await this.#readFromMembers(scope, queries);
       } catch (error) {
-        if (error instanceof DeletionPendingError || getHttpStatus(error) === TOO_LARGE_STATUS) throw error;
-        this.#failureCount = failureCount + 1;
+        if (isFinal(error)) throw error;
         // An attempt that the deadline has ended says less than the previous one.
         memberError = isAborted() ? (memberError ?? error) : error;
         await scope.sleep(RETRY_INTERVAL_MS).catch((reason: unknown) => {
@@ -67,6 +69,24 @@ export class FallbackReader {
     }
   }
 
+  async #readFromMembers(scope: Scope, queries: KeyQuery[]): Promise<Item[]> {
+    const { network } = this.context;
+    const configurations = network.listConfigurations(network.log.id);
+    const failureCount = this.#failureCount;
+    try {
+      return await readFromMembers(network, scope, getElement(configurations, failureCount % configurations.length), queries);
+    } catch (error) {
+      if (!isFinal(error) && !scope.signal.aborted) this.#failureCount = failureCount + 1;
+      throw error;
+    }
+  }
+
+  /** Reads from the aggregators at intervals, until that succeeds or `scope` ends. */
+  async #hedgeRead(scope: Scope, queries: KeyQuery[], onItems: (items: Item[]) => void): Promise<void> {
+    do await scope.sleep(this.context.network.nodes.roundTrip.extendTimeout(MEMBER_HEDGE_DELAY_MS));
+    while (!(await isFulfilled(this.#readFromMembers(scope, queries).then(onItems))));
+  }
+
   #readUntilOutage(call: Call, queries: KeyQuery[], startProbe: () => void): Promise<Item[]> {
     const availability = this.#availability;
     availability.signal.throwIfAborted();
@@ -75,7 +95,8 @@ export class FallbackReader {
         for (; ; startProbe()) await scope.sleep(PROBE_DELAY_MS);
       };
       runDetached(repeatProbes());
-      return availability.wait(readItems(this.exchanger, { ...call, scope }, queries));
+      const hedged = new Promise<Item[]>((resolve) => runDetached(this.#hedgeRead(scope, queries, resolve)));
+      return availability.wait(Promise.race([readItems(this.exchanger, { ...call, scope }, queries), hedged]));
     });
   }
 
