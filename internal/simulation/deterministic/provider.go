@@ -72,7 +72,9 @@ func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 	for _, next := range writes {
 		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckTransition(&next.Write, b.getRecord(), nil) == nil {
-			h.values[next.Write.ValueHash] = next.Value
+			if len(next.Value) > 0 { // A batch has only a reference to a large value.
+				h.values[next.Write.ValueHash] = next.Value
+			}
 			b.appendEntry(protocol.Entry{Write: &next.Write}, &next.Write)
 		}
 	}
