@@ -144,7 +144,9 @@ func TestOverloadedCallBacksOffAndReachesEveryReplica(t *testing.T) {
 		for _, replica := range n.replicas[:5] {
 			replica.status.Store(http.StatusTooManyRequests)
 		}
-		n.read(1)
+		if duration := n.read(1); duration > 4*minDialInterval+time.Second/2 {
+			t.Errorf("the call took %s; expected four dial intervals", duration)
+		}
 		if _, requestCount := n.countTraffic(); requestCount > 20 {
 			t.Errorf("the call made %d requests; expected at most 20", requestCount)
 		}

@@ -63,7 +63,9 @@ type schedule struct {
 	targets                                   []*target
 	successCount, refusalCount, overloadCount int
 	secondAttemptCount                        int
-	lastErr                                   error
+	// hasRetryTime says that a refusal for overload has named a retry time.
+	hasRetryTime bool
+	lastErr      error
 	// No attempt starts before pausedUntil, and none at an unconnected node before firstDialAt. At slowAt, the first attempts that still run are slow.
 	startedAt, firstOverloadAt, pausedUntil, firstDialAt, slowAt, lastRefusalAt time.Duration
 }
@@ -198,6 +200,10 @@ func (s *schedule) selectCandidate(now time.Duration, isHedge bool) (candidate *
 			candidate, startAt = idle, idleStartAt
 		}
 	}
+	// The budget already spaces the dials. With the pauses between them too, a call would time out before it reached the last replica.
+	if s.replicas != nil && !s.hasRetryTime && candidate != nil && !candidate.wasStarted && candidate.node.needsDial(now) {
+		return candidate, startAt, awaitsBudget
+	}
 	return candidate, max(startAt, s.pausedUntil), awaitsBudget
 }
 
@@ -242,7 +248,7 @@ func (s *schedule) recordOverload(refused *target, now time.Duration) {
 	}
 	switch hasRetryTime := getRetryAfter(refused.err) > 0; {
 	case hasRetryTime && s.replicas != nil:
-		s.firstDialAt = s.firstOverloadAt + maxOverloadWait
+		s.firstDialAt, s.hasRetryTime = s.firstOverloadAt+maxOverloadWait, true
 	case s.neededCount == 1 && !s.hedgesToAll && (hasRetryTime || s.overloadCount > 1):
 		s.firstDialAt = max(s.firstDialAt, s.firstOverloadAt+min(maxBackoff, cmp.Or(s.maxHedgeDelay, s.fixedHedgeDelay, never)))
 	}

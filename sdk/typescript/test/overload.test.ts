@@ -47,6 +47,15 @@ test("a call passes two silent edges within its timeout", (context) =>
     await assert.doesNotReject(Promise.all(Array.from({ length: 40 }, (_, index) => sleep(500 * index).then(() => callServer()))));
   }));
 
+test("a call passes five rate-limited replicas within four dial intervals", (context) =>
+  runInVirtualTime(context, async () => {
+    for (let count = 0; count < 20; count++) {
+      const [urls, startedAt] = [new Set<string>(), performance.now()];
+      await createCaller(0, ({ url }) => sleep(1).then(() => ({ status: urls.add(url).size < 6 ? 429 : 200, body: [] })))();
+      assert.ok(performance.now() - startedAt < 6500, `the call took ${performance.now() - startedAt} ms`);
+    }
+  }));
+
 const BUSY_RESPONSE = { status: 429, body: [new TextEncoder().encode("busy; retry after 500 ms")] };
 
 test("a retry time paces all reads on the open connection", (context) =>

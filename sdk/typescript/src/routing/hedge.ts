@@ -100,6 +100,8 @@ export class HedgedCall<T> {
   #overloadCount = 0;
   #firstOverloadAt = 0;
   #pausedUntil = 0;
+  /** Says that a refusal for overload has named a retry time. */
+  #hasRetryTime = false;
   /** No attempt at an unconnected node starts earlier. */
   #firstDialAt = 0;
   #lastRefusalAt = 0;
@@ -172,7 +174,9 @@ export class HedgedCall<T> {
         wakeTimes.push(this.#lastRefusalAt + REFUSAL_TIMEOUT_MS);
       }
       if (candidate) {
-        const startAt = Math.max(getStartTime(candidate), this.#pausedUntil);
+        // The budget already spaces the dials. With the pauses between them too, a call would time out before it reached the last replica.
+        const skipsPause = !this.#hasRetryTime && candidate.state === "unstarted" && this.plan.replicas?.needsDial(candidate.endpoint);
+        const startAt = Math.max(getStartTime(candidate), skipsPause ? 0 : this.#pausedUntil);
         if (startAt <= now) return this.#startAttempt(candidate, now);
         wakeTimes.push(startAt);
       }
@@ -253,6 +257,7 @@ export class HedgedCall<T> {
     replicas?.onOverload(target.error);
     if (replicas && retryAfterMs > 0) {
       this.#firstDialAt = this.#firstOverloadAt + MAX_OVERLOAD_WAIT_MS;
+      this.#hasRetryTime = true;
       replicas.budget.recordSlowAnswer();
     } else if (this.#neededCount === 1 && !hedgesToAll && (retryAfterMs > 0 || this.#overloadCount > 1)) {
       this.#firstDialAt = Math.max(this.#firstDialAt, this.#firstOverloadAt + Math.min(MAX_BACKOFF_MS, maxHedgeDelayMs));
