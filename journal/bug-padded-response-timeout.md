@@ -17,6 +17,9 @@ Checking the structure while it arrives does not help, because the padding can b
 An attempt with a fixed bound, which counted only the first 800 KB of a transfer, passed the test of padding. It failed `TestTransferThatMakesProgressIsNeitherHedgedNorCutOff` and `TestHedgedDownloadsThatShareAFastEnoughLinkDoNotTimeOut`, and so that promise.
 A signed size would change every publisher's signature. No answer is wrong, and a caller's own deadline is never extended.
 
+With the fallback, a read that has lasted 2 s also goes to the aggregators, and the first result wins. That also covers a provider that answers the probes and withholds the value.
+Hedging only a download without progress would spare a slow link the second copy, but padding is progress.
+
 ## Tests
 
 `TestPaddedResponseDoesNotProlongAWrite`, `TestPaddedResponseDoesNotProlongAReadWithoutValues`, and `TestPaddedResponseDoesNotProlongARead`, which is expected to fail. `sdk/typescript/test/overload.test.ts` has all three.

@@ -1,4 +1,4 @@
-// The pure core of a client's writes, a port of the Go package internal/client/outbox with the same files. docs/protocol.md specifies
+// The pure core of a client's writes, a port of the Go package internal/client/outbox with the same files. Its doc.go specifies
 // its rules, and test/outbox-traces.test.ts replays that package's traces. An event is a function that runs inside handleEvent.
 // It only records facts in the writes of a key. settleQueues then derives their versions and states.
 import type { Hex } from "../../protocol/bytes.js";
