@@ -10,7 +10,7 @@ import (
 )
 
 // ErrWithdrawn reports a write that the client no longer sends, because it was canceled or
-// refused as too large or for lack of space. A server that kept it can apply it until its key has another version.
+// refused for its size, for lack of space or for a replaced owner key. A server that kept it can apply it until its key has another version.
 var ErrWithdrawn = outbox.ErrWithdrawn
 
 // CancelWrite keeps a pending or withdrawn write from ever applying, and returns its status. The client stops

@@ -33,6 +33,8 @@ type harness struct {
 	oversizeCode              protocol.ErrorCode
 	policyErr                 error
 	refusingReplicas          map[string]protocol.ErrorCode
+	// replacedSigner is an owner's key that a policy has replaced.
+	replacedSigner protocol.PublicKey
 }
 
 func newHarness(t *testing.T) *harness {
@@ -150,6 +152,8 @@ func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 	for index, sent := range request.Writes {
 		if code := h.refusingReplicas[answer.Replica]; code != 0 {
 			answer.Refusals[index] = &protocol.Error{Code: code}
+		} else if sent.Write.Signer == h.replacedSigner {
+			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeForbidden}
 		} else if h.applyWrite(sent.Write); sent.Write.Version > uint64(len(h.log[sent.Write.Key])) {
 			answer.Refusals[index] = &protocol.Error{Code: protocol.CodeConflict}
 		} else {
@@ -170,7 +174,7 @@ func (h *harness) sendWrites(call outbox.CallID, request *outbox.Request) {
 
 func (h *harness) applyWrite(write protocol.Write) {
 	written := h.log[write.Key]
-	if write.Version == uint64(len(written)+1) && write.Binding.Nonce == h.config.Log.Binding.Nonce && (len(written) == 0 || write.CanReplace(written[len(written)-1].Hash())) {
+	if write.Version == uint64(len(written)+1) && write.Signer != h.replacedSigner && write.Binding.Nonce == h.config.Log.Binding.Nonce && (len(written) == 0 || write.CanReplace(written[len(written)-1].Hash())) {
 		h.log[write.Key] = append(h.log[write.Key], write)
 	}
 }

@@ -206,7 +206,8 @@ func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRe
 	o.assignVersions(queue) // It may stop further writes, which this inspection can decide.
 	for _, stopped := range queue.stopped {
 		o.searchCopyVersions(stopped, &found.history)
-		if stopped.CopyVersions.First > found.record.GetVersion() {
+		// If the search ends at a missing version, a million more may follow it, which a forced deletion has skipped.
+		if next := stopped.CopyVersions.First; next > found.record.GetVersion() || (stopped.HasMissingHolder && found.isMissing(next-1)) {
 			stopped.CopyVersions = VersionRange{}
 		}
 		stopped.IsQueued = stopped.IsQueued || found.isRevoked(stopped)
@@ -242,6 +243,9 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 		o.stopWrite(refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
 	case !isExhausted: // Another replica may accept the write.
+	case signed.RegistrationVersion == 0 && protocol.HasCode(refusal, protocol.CodeForbidden): // It has not failed, because a later policy may name its signer again.
+		o.stopWrite(refused, fmt.Errorf("%w: the servers refuse key %q version %d, because its signer is not the owner's current key: %.300q",
+			ErrWithdrawn, signed.Key, signed.Version, refusal.Error()))
 	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
 		o.closeGap(queue)
 	default:

@@ -1,6 +1,7 @@
 import { TallyrodError } from "../errors.js";
 
 /** HTTP statuses with a rule of their own. */
+export const FORBIDDEN_STATUS = 403;
 export const TOO_LARGE_STATUS = 413;
 export const NO_SPACE_STATUS = 424;
 export const OVERLOADED_STATUS = 429;

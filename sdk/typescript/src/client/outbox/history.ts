@@ -32,7 +32,7 @@ function findHolder({ holders }: KeyHistory, version: number): Write | undefined
   return holders.find(({ write }) => holdsVersion(write, version))?.write;
 }
 
-function isMissing(history: KeyHistory, version: number): boolean {
+export function isMissing(history: KeyHistory, version: number): boolean {
   return (
     history.searchedVersions.includes(version) &&
     history.holders.some(({ write }) => write.version > version) &&

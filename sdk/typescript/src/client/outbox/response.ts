@@ -1,13 +1,13 @@
 import { hasCode, TallyrodError } from "../../errors.js";
 import { check, getElement } from "../../protocol/check.js";
 import { describeVersion, getRegistrationKey, hasFormat2, type Write } from "../../protocol/write.js";
-import { getHttpStatus, NO_SPACE_STATUS, TOO_LARGE_STATUS } from "../../routing/status-error.js";
+import { FORBIDDEN_STATUS, getHttpStatus, NO_SPACE_STATUS, TOO_LARGE_STATUS } from "../../routing/status-error.js";
 import { UnconfirmedError, type WriteReceipt } from "../results.js";
 import { completeWrite, detachCall, detachWrite, failTask, type OutboxCall } from "./call.js";
 import { continueCancellation } from "./cancel.js";
 import { clearChainedVersions, isAwaitedByAnother } from "./chain.js";
 import { createWithdrawalError } from "./errors.js";
-import { canRetry, type Holder, type KeyHistory, recordHistory, searchCopyVersions } from "./history.js";
+import { canRetry, type Holder, isMissing, type KeyHistory, recordHistory, searchCopyVersions } from "./history.js";
 import type { Outbox } from "./outbox.js";
 import {
   assignVersions,
@@ -223,7 +223,9 @@ function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: bool
   assignVersions(outbox, queue); // It may stop further writes, which this inspection can decide.
   for (const stopped of queue.stoppedWrites) {
     searchCopyVersions(outbox, stopped, found);
-    if (stopped.copyVersions && stopped.copyVersions[0] > found.version) stopped.copyVersions = undefined;
+    // If the search ends at a missing version, a million more may follow it, which a forced deletion has skipped.
+    const next = stopped.copyVersions?.[0] ?? 0;
+    if (next > found.version || (stopped.hasMissingHolder && isMissing(found, next - 1))) stopped.copyVersions = undefined;
     stopped.isQueued ||= isRevoked(found, stopped);
   }
 }
@@ -260,6 +262,9 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
     stopWrite(outbox, refused, new TallyrodError("conflict", `${describeVersion(write)} blocks a write of another signer`));
   else if ((lacksSpace && !write.tombstone && releaseDeletion(outbox, queue, found.version)) || getHttpStatus(problem) === TOO_LARGE_STATUS)
     stopWrite(outbox, refused, createWithdrawalError(write));
+  // It has not failed, because a later policy may name its signer again.
+  else if (isExhausted && write.registrationVersion === 0 && getHttpStatus(problem) === FORBIDDEN_STATUS)
+    stopWrite(outbox, refused, createWithdrawalError(write, "is refused, because its signer is not the owner's current key"));
   else if (isExhausted) {
     if (write.version > queue.version + 1 && (queue.waitingTasks.length > 0 || last.isQueued)) return closeGap(outbox, queue);
     detachWrite(outbox, refused, problem);

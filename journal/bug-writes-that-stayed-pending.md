@@ -1,0 +1,27 @@
+# Two kinds of write stayed pending without end
+
+**Found by** an [independent, model-run test](final-check-0.4.md), whose checker expects an outcome for every write once the faults have ended. Neither bug lost data or gave a wrong answer.
+
+## A replaced owner key
+
+**Symptom.** After `owner apply` had replaced the online key, each write of the old key ended with an unknown outcome and was resent for ever. A client that opened the same store with the new key could not put those keys, because its writes queued behind them.
+
+**Cause.** The outbox ends a publisher's write when it reads a later registration. An owner's write has no registration, and no rule took its place.
+
+**Fix.** Both SDKs withdraw a write that is signed as the owner after three refusals that end with 403. Later writes move down and take its version.
+
+**Rejected.** Reading the policies and calling the write `failed`. A later policy may name the same key again, and the stored signature is then valid, so only `withdrawn` is true.
+
+**Cost.** A dishonest provider can make a client withdraw the owner's write, as it could with 413. The caller gets an error, and a deletion is still forced.
+
+## A search through skipped versions
+
+**Symptom.** A client was killed during a put. Another client's forced deletion then skipped about 700,000 versions of the key, and the log was migrated. The put was still `pending` 100 s later.
+
+**Cause.** The killed call may have signed the write again with any higher version, so the reopened client searches those, 17 in each confirmed read. The forced entry proves all skipped versions at once, but the successor has no such entry. The search would have taken over 40,000 reads.
+
+**Fix.** A search whose last version has no retained entry ends, and the write is `superseded`, as it would have been after the last read.
+
+**Cost.** If the write had applied more than 17 versions above a pruned one, the long search would have found its receipt.
+
+**Tests.** `internal/client/outbox/unresolved_test.go`. The TypeScript outbox replays their traces.
