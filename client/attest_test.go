@@ -55,6 +55,7 @@ func TestAcknowledgmentsThatRequestNoReceiptsCoverTheAttestation(t *testing.T) {
 }
 
 func TestOneFaultyAggregatorChangesNothing(t *testing.T) {
+	t.Parallel()
 	for name, breakNode := range map[string]func(*fixture, *mockNode){
 		"paused":        func(f *fixture, node *mockNode) { f.intercept(stallCall, node) },
 		"refusing":      func(f *fixture, node *mockNode) { f.intercept(failWith(protocol.CodeInvalid), node) },
@@ -96,6 +97,7 @@ func TestCoveringEpochIsTheMaximum(t *testing.T) {
 }
 
 func TestVictimUploadsReceiptsAfterARestartAndFailsClosed(t *testing.T) {
+	t.Parallel()
 	for maxReceipts, expectedUploads := range map[int]int{0: 3, 2: 2, -1: 0} {
 		t.Run(fmt.Sprint("MaxReceipts=", maxReceipts), func(t *testing.T) {
 			f := newFixture(t)
@@ -123,6 +125,7 @@ func TestVictimUploadsReceiptsAfterARestartAndFailsClosed(t *testing.T) {
 }
 
 func TestAttestationStaysInTheOutboxUntilItIsCovered(t *testing.T) {
+	t.Parallel()
 	for name, cover := range map[string]func(*fixture, protocol.Hash){
 		"by aggregators": func(f *fixture, _ protocol.Hash) { f.intercept(nil, f.aggregators...) },
 		"by the ledger": func(f *fixture, hash protocol.Hash) {
@@ -159,6 +162,7 @@ func TestAttestationStaysInTheOutboxUntilItIsCovered(t *testing.T) {
 }
 
 func TestFullOutboxNeverDropsASession(t *testing.T) {
+	t.Parallel()
 	const outboxCapacity = 64
 	for name, store := range map[string]client.Store{"without a store": nil, "with a store": client.NewMemoryStore()} {
 		t.Run(name, func(t *testing.T) {

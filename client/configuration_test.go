@@ -78,6 +78,7 @@ func TestOperationFindsMovedServers(t *testing.T) {
 
 // A successor that an earlier release prepared has write nonce 0.
 func TestClientFollowsASuccessorLog(t *testing.T) {
+	t.Parallel()
 	for _, writeNonce := range []uint64{0, 1} {
 		t.Run(fmt.Sprint("writeNonce=", writeNonce), func(t *testing.T) { checkClientFollowsSuccessor(t, writeNonce) })
 	}
@@ -112,6 +113,7 @@ func checkClientFollowsSuccessor(t *testing.T, writeNonce uint64) {
 }
 
 func TestWriteThatTheSuccessorHoldsIsNotPending(t *testing.T) {
+	t.Parallel()
 	for _, writeNonce := range []uint64{0, 1} {
 		t.Run(fmt.Sprint("writeNonce=", writeNonce), func(t *testing.T) { checkMigratedWriteIsNotPending(t, writeNonce) })
 	}
@@ -168,6 +170,7 @@ func TestAuditStatusHasNoDelayDuringTheWindow(t *testing.T) {
 }
 
 func TestProviderProvesOnlyAConfigurationThatKeepsAQuorum(t *testing.T) {
+	t.Parallel()
 	for replacedCount := range 3 {
 		for _, readsFirst := range []bool{true, false} {
 			t.Run(fmt.Sprintf("replacedCount=%d,readsFirst=%t", replacedCount, readsFirst), func(t *testing.T) {

@@ -90,6 +90,7 @@ func (f *fixture) startStaleServer() protocol.Endpoint {
 }
 
 func TestStaleFirstReadFailsUnderEveryPolicy(t *testing.T) {
+	t.Parallel()
 	for _, policy := range policies {
 		t.Run(string(policy), func(t *testing.T) {
 			f := newFixture(t)
@@ -170,6 +171,7 @@ func TestConfirmationSufficesWithoutValidators(t *testing.T) {
 }
 
 func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
+	t.Parallel()
 	edit := func(edit func(*protocol.RelayedAcknowledgments)) interceptor {
 		return editResponse(protocol.RouteRelayAttest, edit)
 	}
@@ -194,6 +196,7 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 }
 
 func TestScheduleAttestsAtTheRelayedOrDirectBoundary(t *testing.T) {
+	t.Parallel()
 	// The offset after the boundary is at most half the window, so a window of 100 ms shows the boundary alone, at 21.875 s.
 	for _, test := range []struct {
 		relays                            bool
@@ -253,6 +256,7 @@ func TestBackgroundReadIsConfirmedLaterByTheProvider(t *testing.T) {
 }
 
 func TestWriteIsFollowedThroughTheRelayOrWithoutIt(t *testing.T) {
+	t.Parallel()
 	for _, relays := range []bool{true, false} {
 		t.Run(fmt.Sprint("relays=", relays), func(t *testing.T) {
 			f := newFixture(t)

@@ -16,6 +16,7 @@ func expectNotCovered(t *testing.T, err error, isStored bool) {
 }
 
 func TestCloseFailsIfOnlyAMempoolHasTheAttestation(t *testing.T) {
+	t.Parallel()
 	for name, store := range map[string]client.Store{"without a store": nil, "with a store": client.NewMemoryStore()} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -27,6 +27,7 @@ func (f *fixture) startLargerFork() *mockNode {
 }
 
 func TestDefaultPolicyReturnsNoRevokedKey(t *testing.T) {
+	t.Parallel()
 	for pausedCount := range 5 {
 		t.Run(fmt.Sprint("pausedCount=", pausedCount), func(t *testing.T) {
 			f := newFixture(t)
@@ -42,6 +43,7 @@ func TestDefaultPolicyReturnsNoRevokedKey(t *testing.T) {
 }
 
 func TestDefaultPolicyReadsWithoutOneAggregatorAndTheLedger(t *testing.T) {
+	t.Parallel()
 	for member := range 4 {
 		t.Run(fmt.Sprint("member=", member), func(t *testing.T) {
 			f := newFixture(t)

@@ -36,6 +36,7 @@ func TestGetReturnsEachKindOfRecord(t *testing.T) {
 }
 
 func TestRejectedResponseIsCountedAndItsCheckpointAttested(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]func(*protocol.ReadResponse){
 		"forged value":   func(r *protocol.ReadResponse) { r.Results[0].Value = []byte("forged") },
 		"hidden record":  func(r *protocol.ReadResponse) { r.Results[0] = protocol.ReadResult{} },
@@ -92,6 +93,7 @@ func TestGoTUFRestartedClientRejectsOlderData(t *testing.T) {
 }
 
 func TestProvenConflictFailsClosedAcrossRestarts(t *testing.T) {
+	t.Parallel()
 	for _, continues := range []bool{false, true} {
 		t.Run(fmt.Sprint("ContinueAfterViolation=", continues), func(t *testing.T) {
 			f := newFixture(t)
@@ -185,6 +187,7 @@ func TestConcurrentViewsAreAllAttestedWithoutAProofThenLinked(t *testing.T) {
 }
 
 func TestReadFailsOverAndOtherwiseStaysOnOneReplica(t *testing.T) {
+	t.Parallel()
 	for name, breakNode := range map[string]func(*fixture, *mockNode){
 		"killed":     func(_ *fixture, node *mockNode) { node.server.Close() },
 		"paused":     func(f *fixture, node *mockNode) { f.intercept(stallCall, node) },

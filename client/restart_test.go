@@ -37,6 +37,7 @@ func TestConfirmedOperationAdvancesAcrossAMigration(t *testing.T) {
 }
 
 func TestStatusOfTheLogSurvivesARestart(t *testing.T) {
+	t.Parallel()
 	for expected, change := range map[error]func(*fixture){
 		client.ErrRetired:    func(f *fixture) { f.state.Logs[0].Retired = true },
 		client.ErrUnverified: func(f *fixture) { f.commit(true); f.isUnverified = true },

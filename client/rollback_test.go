@@ -9,6 +9,7 @@ import (
 )
 
 func TestSeenRevocationIsNeverRolledBack(t *testing.T) {
+	t.Parallel()
 	for _, policy := range policies {
 		for _, served := range []string{"earlier version", "absence", "competing write"} {
 			for _, isOwnWrite := range []bool{false, true} {

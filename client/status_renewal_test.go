@@ -10,6 +10,7 @@ import (
 )
 
 func TestUnusableConfirmationIsReportedWhileTheValidatorsAreSilent(t *testing.T) {
+	t.Parallel()
 	for name, editConfirmation := range map[string]func(*protocol.Confirmation){
 		"invalid":               func(confirmation *protocol.Confirmation) { confirmation.Cosignatures = confirmation.Cosignatures[:1] },
 		"unknown configuration": func(confirmation *protocol.Confirmation) { confirmation.ConfigurationSequence = 7 },

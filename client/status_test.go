@@ -11,6 +11,7 @@ import (
 )
 
 func TestNewSessionReturnsNoValueOfAnInvalidLog(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		invalidate func(*fixture)
 		expected   error

@@ -33,6 +33,7 @@ func answerGarbage(context.Context, string, func() ([]byte, error)) ([]byte, err
 }
 
 func TestFirstCallReachesTheSuccessor(t *testing.T) {
+	t.Parallel()
 	for name, intercept := range map[string]interceptor{
 		"foreign signature": editResponse(protocol.RouteRead, func(r *protocol.ReadResponse) { r.Checkpoint.Signature[0]++ }),
 		"signed garbage":    editResponse(protocol.RouteRead, func(r *protocol.ReadResponse) { r.Results = nil }),
@@ -111,6 +112,7 @@ func (f *fixture) replaceAggregators() []*mockNode {
 }
 
 func TestReplacedAggregatorsNeitherConfirmNorCover(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{true, false} {
 		for _, reads := range []bool{true, false} {
 			for _, relays := range []bool{true, false} {

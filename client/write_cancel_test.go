@@ -45,6 +45,7 @@ func TestCancelWriteEndsItsRunningRequest(t *testing.T) {
 }
 
 func TestCancelWriteCopiesOnlyAConfirmedValue(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []client.ConfirmationPolicy{client.ConfirmationWait, client.ConfirmationBackground} {
 		for _, isForked := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s,isForked=%t", policy, isForked), func(t *testing.T) {

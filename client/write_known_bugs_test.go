@@ -145,6 +145,7 @@ func TestDeletionKeepsItsOperationIDThroughConflicts(t *testing.T) {
 }
 
 func TestBackupFromDuringACallFailsNoAppliedWrite(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct{ concurrentCount, laterCount int }{{1, 0}, {3, 30}, {30, 1}} {
 		t.Run(fmt.Sprint(test.concurrentCount, "+", test.laterCount), func(t *testing.T) {
 			write, err := restoreBackupOfRetriedPut(t, test.concurrentCount, test.laterCount)

@@ -37,6 +37,7 @@ func (f *fixture) prepareSuccessor(successor *protocoltest.Log) (register func()
 }
 
 func TestLostWriteDoesNotUndoTheDeletionOfAnIdleClient(t *testing.T) {
+	t.Parallel()
 	for cachedVersion := 1; cachedVersion <= 3; cachedVersion++ {
 		t.Run(fmt.Sprint("cachedVersion=", cachedVersion), func(t *testing.T) {
 			f, options := newFixture(t), client.Options{Store: client.NewMemoryStore(), ManualResend: true}
@@ -74,6 +75,7 @@ func TestLostWriteDoesNotUndoTheDeletionOfAnIdleClient(t *testing.T) {
 }
 
 func TestWriteThatWasSavedOfflineIsSavedAfterAMigration(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		isConfirmed, isSaved, hasProof bool
 		expected                       client.WriteState

@@ -54,6 +54,7 @@ func (f *fixture) pruneHistory() {
 }
 
 func TestUnconfirmedConflictFailsNoWrite(t *testing.T) {
+	t.Parallel()
 	for _, policy := range []client.ConfirmationPolicy{client.ConfirmationRequire, client.ConfirmationWait, client.ConfirmationBackground} {
 		t.Run(string(policy), func(t *testing.T) {
 			f := newFixture(t)

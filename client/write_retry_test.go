@@ -12,6 +12,7 @@ import (
 
 // Without a known version, the put retries the confirmation of its read instead of its receipt.
 func TestPutThatRetriesItsConfirmationBlocksNoWriteUnderWait(t *testing.T) {
+	t.Parallel()
 	for _, isVersionKnown := range []bool{true, false} {
 		t.Run(fmt.Sprint("isVersionKnown=", isVersionKnown), func(t *testing.T) {
 			f := newFixture(t)

@@ -103,6 +103,7 @@ func TestSavedNeedsOnlyOneHonestAggregator(t *testing.T) {
 }
 
 func TestUnknownOutcomeIsResolvedAfterARestart(t *testing.T) {
+	t.Parallel()
 	loseResponse := func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
 		_, _ = answer()
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "response lost")

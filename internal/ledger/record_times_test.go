@@ -11,6 +11,7 @@ import (
 )
 
 func TestRecordAfterAClockStepHasTheTimeOfItsBlock(t *testing.T) {
+	testutil.RequireLongTests(t)
 	c := startCluster(t, protocol.FinalityQuorum)
 	validators := []int{0, 1, 2, 3, 4, 5, 6}
 	for _, validator := range validators {

@@ -14,6 +14,7 @@ import (
 )
 
 func TestFollowerReceivesPagesThatOutlastTheCallTimeout(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	genesis, state := ledgertest.NewGenesis(4, protocol.FinalityQuorum), []byte("state")
 	headers := []protocol.Header{{Parent: genesis.ID(), StateRoot: protocol.HashBytes(state)}}

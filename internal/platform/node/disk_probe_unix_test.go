@@ -18,6 +18,7 @@ import (
 
 // Opening a named pipe blocks until it has a reader, as a write to a frozen disk blocks.
 func TestNodeWithABlockedDiskIsNotReady(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	config := newTestConfig(t, 1, false)
 	path := filepath.Join(config.DataDirectory, probeFileName)

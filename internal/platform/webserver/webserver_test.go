@@ -49,6 +49,7 @@ func TestTLS(t *testing.T) {
 }
 
 func TestStalledBodyReleasesItsConnection(t *testing.T) {
+	testutil.RequireLongTests(t)
 	server, err := Listen(Options{Address: "127.0.0.1:0"})
 	testutil.RequireNoError(t, err)
 	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error { return server.Serve(ctx, http.NotFoundHandler()) })

@@ -117,6 +117,7 @@ func requireCoverage(t *testing.T, totals map[string]int) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	testutil.RequireLongTests(t)
 	traceSeed := func(seed uint64) string {
 		var trace strings.Builder
 		Run(seed, Options{Trace: &trace})
