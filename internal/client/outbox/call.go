@@ -168,7 +168,10 @@ func (o *Outbox) createWrite(t *task) {
 }
 
 func (e DeletionForced) apply(o *Outbox) {
-	queue := o.changeQueue(e.Key)
+	queue := o.queues[e.Key]
+	if queue == nil {
+		return
+	}
 	for _, t := range queue.waiting {
 		t.RecordForcedDeletion(e)
 	}

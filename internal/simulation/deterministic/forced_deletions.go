@@ -260,11 +260,11 @@ func (d *deleter) check() {
 	for ; d.checkedCount < len(w.confirmedOperations); d.checkedCount++ {
 		confirmed := w.confirmedOperations[d.checkedCount]
 		for _, deletion := range d.acknowledged {
-			if confirmed.startMillis <= deletion.timeMillis+forcedDelayMillis || w.faults.lostAggregator != nil {
-				continue
-			} else if confirmed.isRead && !confirmed.servesWrite && confirmed.version < deletion.version {
+			switch {
+			case confirmed.startMillis <= deletion.timeMillis+forcedDelayMillis || w.faults.lostAggregator != nil:
+			case confirmed.isRead && !confirmed.servesWrite && confirmed.version < deletion.version:
 				w.failf(Confirmation, "a confirmed read of version %d started %d ms after 2f+1 members acknowledged its deletion", confirmed.version, confirmed.startMillis-deletion.timeMillis)
-			} else if w.main.getRecord().GetVersion() < deletion.version {
+			case w.main.getRecord().GetVersion() < deletion.version:
 				w.failf(Confirmation, "a call is confirmed %d ms after 2f+1 members acknowledged a deletion that the log lacks", confirmed.startMillis-deletion.timeMillis)
 			}
 		}

@@ -3,7 +3,15 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
-import { addCall, detachCall, failTask, type OutboxCall, recordForcedDeletion, submitMutation } from "../src/client/outbox/call.js";
+import {
+  addCall,
+  detachCall,
+  failTask,
+  type OutboxCall,
+  markForcedCopy,
+  recordForcedDeletion,
+  submitMutation,
+} from "../src/client/outbox/call.js";
 import { finishValueFetch, getCancellationResult, startCancellation } from "../src/client/outbox/cancel.js";
 import { createOutbox, handleEvent, type Outbox } from "../src/client/outbox/outbox.js";
 import { recordConfirmations, recordProgress } from "../src/client/outbox/progress.js";
@@ -31,6 +39,7 @@ const FLAGS = [
   "mayBeRetried",
   "isStopped",
   "hasMissingHolder",
+  "hasForcedCopy",
 ] as const;
 const ERROR_CODES = Object.entries<ErrorCode>({
   conflict: "conflict",
@@ -95,6 +104,7 @@ function parseWrite(write: GoStruct): Write {
     tombstone: write.hasField("tombstone"),
     binding: parseBinding(write),
     ...(write.hasField("predecessor") && { predecessor: write.getText("predecessor", 32) }),
+    ...(write.hasField("isForced") && { forced: true, replacedVersion: write.getNumber("replacedVersion") }),
     ...(write.hasField("chainDepth") && { chainDepth: write.getNumber("chainDepth") }),
     valueHash: write.getText("valueHash", 32),
     registrationVersion: write.getNumber("registrationVersion"),
@@ -338,7 +348,12 @@ class TraceDriver {
         recordVersion(outbox, event.getText("key"), event.getNumber("version"));
         break;
       case "DeletionForced":
-        recordForcedDeletion(outbox, { key: event.getText("key"), operationId: "", version: 0 });
+        recordForcedDeletion(outbox, {
+          key: event.getText("key"),
+          operationId: event.getText("operationId", 16),
+          version: event.getNumber("version"),
+        });
+        markForcedCopy(outbox, event.getText("operationId", 16));
         break;
       case "ClockSuspended":
         outbox.keyVersions.suspendedAt = outbox.now;
