@@ -29,6 +29,8 @@ type checker struct {
 	coverage *history.Coverage
 	// verdicts has the earliest report of each epoch, in order of epoch.
 	verdicts []history.Verdict
+	// logCommitments has the result of groupByLog.
+	logCommitments [][]history.Commitment
 	// firstConviction is when a validator first reported a conviction.
 	firstConviction history.Time
 	victims         map[history.ClientID]bool
@@ -91,7 +93,10 @@ func RunChecks(h *history.History, coverage *history.Coverage, options Options) 
 			c.victims[victim] = true
 		}
 	}
-	slices.SortFunc(h.Commitments, func(left, right history.Commitment) int { return cmp.Compare(left.LogSize, right.LogSize) })
+	slices.SortFunc(h.Commitments, func(left, right history.Commitment) int {
+		return cmp.Or(cmp.Compare(left.Index, right.Index), cmp.Compare(left.LogSize, right.LogSize))
+	})
+	c.logCommitments = groupByLog(h.Commitments)
 
 	var totals keyTotals
 	for _, partial := range history.VisitKeys(h, c.checkKey) {

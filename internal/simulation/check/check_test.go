@@ -216,6 +216,8 @@ func TestSavedWritesCheck(t *testing.T) {
 			f.add(&dropped)
 		}},
 		{"saved before depth k", "G1", "no final commitment", func(f *fixture) { f.secondSaved.Observed = 9 * second }},
+		{"saved in a successor without a commitment", "G1", "no final commitment", func(f *fixture) { f.secondSaved.Log = protocol.Hash{1} }},
+		{"convicted successor", "G3", "successor log", func(f *fixture) { f.add(&history.Verdict{Log: protocol.Hash{1}, Outcome: protocol.Convicted}) }},
 		{"saved outside every commitment", "G1", "no final commitment", func(f *fixture) { f.secondSaved.LogSize = 11 }},
 	})
 }

@@ -159,6 +159,11 @@ func (c *checker) checkDetection(totals *keyTotals) Result {
 // checkHonestServer checks G3, and that every rejected response and unverified epoch has a cause.
 func (c *checker) checkHonestServer(violationCount int) Result {
 	var found failures
+	for _, verdict := range c.SuccessorVerdicts {
+		if verdict.Outcome == protocol.Convicted { // No cheat is injected into a successor.
+			found.addf("epoch %d of the successor log %s is convicted", verdict.Epoch, verdict.Log)
+		}
+	}
 	hasCheated := func(instant history.Time) bool {
 		return c.hasServerCheatBefore(instant) || !c.hasRunEvent() && violationCount > 0
 	}

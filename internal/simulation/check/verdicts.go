@@ -75,6 +75,13 @@ func (c *checker) checkCompleteness(found *failures) {
 	for _, verdict := range c.verdicts {
 		bundledCount += verdict.BundledCount
 	}
+	successorCounts := map[uint64]uint64{} // Each validator reports a record.
+	for _, verdict := range c.SuccessorVerdicts {
+		successorCounts[verdict.Index] = verdict.BundledCount
+	}
+	for _, count := range successorCounts {
+		bundledCount += count
+	}
 	if c.hasRunEvent() && bundledCount < acknowledgedCount {
 		found.addf("the bundles of all verdicts hold %d attestations; clients had %d acknowledged", bundledCount, acknowledgedCount)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // checkWrites checks G1 on one key.
@@ -50,7 +51,7 @@ func (c *checker) checkWriteStates(totals *keyTotals, key *history.KeyHistory, w
 		totals.g1.addf("key %q: %s is both saved and dropped", key.Key, describeRow(write))
 	case saved != nil:
 		totals.savedCount++
-		if saved.LogSize > 0 && saved.Observed+c.ClockTolerance < c.getEarliestSaveTime(saved.LogSize) {
+		if saved.LogSize > 0 && saved.Observed+c.ClockTolerance < c.getEarliestSaveTime(saved) {
 			totals.g1.addf("key %q: %s was saved at %.3fs, when no final commitment had log size %d",
 				key.Key, describeRow(write), saved.Observed.Seconds(), saved.LogSize)
 		}
@@ -69,15 +70,35 @@ func (c *checker) checkWriteStates(totals *keyTotals, key *history.KeyHistory, w
 	return false
 }
 
-// getEarliestSaveTime returns the first instant at which a commitment of at least logSize can have been final.
-func (c *checker) getEarliestSaveTime(logSize uint64) history.Time {
-	index, _ := slices.BinarySearchFunc(c.Commitments, logSize, func(commitment history.Commitment, logSize uint64) int {
-		return cmp.Compare(commitment.LogSize, logSize)
-	})
-	if index == len(c.Commitments) {
-		return never
+// groupByLog keeps the order of each log's commitments, and of the logs' first ones.
+func groupByLog(commitments []history.Commitment) (groups [][]history.Commitment) {
+	for _, commitment := range commitments {
+		index := slices.IndexFunc(groups, func(group []history.Commitment) bool { return group[0].Log == commitment.Log })
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], commitment)
 	}
-	return c.getEarliestFinalTime(c.Commitments[index].FinalRecord)
+	return groups
+}
+
+// getEarliestSaveTime returns the first instant at which a commitment that covers saved can have been final.
+// A successor log starts with the confirmed writes, so its first commitment covers those.
+func (c *checker) getEarliestSaveTime(saved *history.StatusRow) history.Time {
+	earliest, hasReachedLog := never, saved.IsInLog(protocol.Hash{})
+	for _, group := range c.logCommitments {
+		index := 0
+		if saved.IsInLog(group[0].Log) {
+			hasReachedLog = true
+			index, _ = slices.BinarySearchFunc(group, saved.LogSize, func(commitment history.Commitment, logSize uint64) int {
+				return cmp.Compare(commitment.LogSize, logSize)
+			})
+		}
+		if hasReachedLog && index < len(group) {
+			earliest = min(earliest, c.getEarliestFinalTime(group[index].FinalRecord))
+		}
+	}
+	return earliest
 }
 
 // getEarliestFinalTime returns when the k-th slot after a record's block starts,

@@ -121,6 +121,8 @@ type WriteStatus struct {
 	ValueHash *protocol.Hash `json:"value_hash,omitempty"`
 	// LogSize is the size of the shortest log that contains the write's entry.
 	LogSize uint64 `json:"log_size,omitempty"`
+	// Log is the ID of that log, or zero for the first one.
+	Log protocol.Hash `json:"log,omitzero" sample:"-"`
 }
 
 // Attestation is an attestation that a quorum acknowledged or, if IsDirect, that is final on the ledger.
@@ -185,6 +187,8 @@ type Verdict struct {
 	Epoch   uint64           `json:"epoch"`
 	Outcome protocol.Outcome `json:"outcome"`
 	Reason  protocol.Reason  `json:"reason,omitempty"`
+	// Log is the ID of a successor log, or zero for the first one.
+	Log protocol.Hash `json:"log,omitzero" sample:"-"`
 	FinalRecord
 	// AuditedSize is the size of the log that a consistent verdict covers.
 	AuditedSize uint64 `json:"audited_size,omitempty"`
@@ -205,6 +209,8 @@ type Conviction struct {
 // Commitment is the first report of a final commitment that a quorum of aggregators holds.
 type Commitment struct {
 	LogSize uint64 `json:"log_size"`
+	// Log is the ID of a successor log, or zero for the first one.
+	Log protocol.Hash `json:"log,omitzero" sample:"-"`
 	FinalRecord
 }
 

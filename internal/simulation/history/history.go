@@ -22,6 +22,7 @@ type History struct {
 	Abandonments      []Abandonment
 	AttestationBursts []AttestationBurst
 	Verdicts          []Verdict
+	SuccessorVerdicts []Verdict
 	Convictions       []Conviction
 	Commitments       []Commitment
 	LedgerStatuses    []LedgerStatus

@@ -73,11 +73,12 @@ func (r *OperationRow) GetScheduled() Time {
 	return r.Invoked - time.Duration(r.delayMicros)*time.Microsecond
 }
 
-// StatusRow is a [WriteStatus] in 40 bytes that hold no pointer.
+// StatusRow is a [WriteStatus] in 48 bytes that hold no pointer.
 type StatusRow struct {
 	Observed    Time
 	LogSize     uint64
 	valueDigest uint64
+	logDigest   uint64
 	Client      ClientID
 	Version     uint32
 	keyIndex    uint32
@@ -148,12 +149,15 @@ func (o *Operation) addTo(h *History, offset Time) {
 	p.operations = appendRow(p.operations, row)
 }
 
+// IsInLog reports whether log is the [WriteStatus.Log] of the row.
+func (r *StatusRow) IsInLog(log protocol.Hash) bool { return r.logDigest == digestHash(&log) }
+
 func (s *WriteStatus) addTo(h *History, offset Time) {
 	p, keyIndex := h.lockPartition(s.Key)
 	defer p.mutex.Unlock()
 	p.statuses = appendRow(p.statuses, StatusRow{
 		Observed: s.Observed + offset, LogSize: s.LogSize, Client: s.Client, Version: s.Version,
-		valueDigest: digestHash(s.ValueHash), keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
+		valueDigest: digestHash(s.ValueHash), logDigest: digestHash(&s.Log), keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
 	})
 }
 

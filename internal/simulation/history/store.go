@@ -72,7 +72,11 @@ func (e *AttestationBurst) addTo(h *History, offset Time) {
 }
 
 func (e *Verdict) addTo(h *History, offset Time) {
-	appendEvent(h, &h.Verdicts, e, offset, &e.Decided, &e.Observed)
+	verdicts := &h.Verdicts
+	if !e.Log.IsZero() {
+		verdicts = &h.SuccessorVerdicts
+	}
+	appendEvent(h, verdicts, e, offset, &e.Decided, &e.Observed)
 }
 
 func (e *Conviction) addTo(h *History, offset Time) {

@@ -256,7 +256,7 @@ func (c *Client) recordWriteState(write client.WriteStatus) {
 		status.ValueHash = &write.ValueHash
 	}
 	if write.Receipt != (client.WriteReceipt{}) {
-		status.LogSize = write.Receipt.Index + 1
+		status.LogSize, status.Log = write.Receipt.Index+1, c.generator.monitor.getSuccessorID(write.Receipt.Log)
 	}
 	if write.State == client.WriteReceipted {
 		c.needsAttestation.Store(true) // the SDK may have resent the write after its call returned

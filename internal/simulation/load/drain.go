@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -56,7 +58,7 @@ func (g *Generator) drainClients(ctx context.Context) bool {
 		_, failedCount = g.attestAll(ctx, slices.Concat(writers, g.readers))
 	}
 	state := g.monitor.getState()
-	if failedCount > 0 || slices.Min(state.decidedCounts) <= g.lastEpoch.Load() {
+	if failedCount > 0 || min(slices.Min(state.decidedCounts), cmp.Or(state.successorDecidedCount, math.MaxUint64)) <= g.lastEpoch.Load() {
 		return false
 	}
 	if slices.ContainsFunc(g.scenario.Cheats, func(cheat scenario.Cheat) bool { return cheat.Kind.StopsSaving() }) {

@@ -25,6 +25,8 @@ type ledgerState struct {
 	outcomes []protocol.Outcome
 	// decidedCounts holds the number of verdicts that each validator has reported.
 	decidedCounts []uint64
+	// successorDecidedCount follows the latest epoch with a verdict on a successor log, or is 0.
+	successorDecidedCount uint64
 }
 
 func (s *ledgerState) describeLastVerdict() string {
@@ -34,7 +36,7 @@ func (s *ledgerState) describeLastVerdict() string {
 	return fmt.Sprintf("epoch %d is %s", len(s.outcomes)-1, s.outcomes[len(s.outcomes)-1])
 }
 
-// monitor records the final records of the genesis log as each validator reports them.
+// monitor records the final records of the genesis log as each validator reports them, and the commitments and verdicts of its successors.
 type monitor struct {
 	config Config
 	ledger *rpc.Client
@@ -48,7 +50,8 @@ type monitor struct {
 	// changed is closed and replaced at each change of state.
 	changed chan struct{}
 	// reportedCount is the number of records that at least one validator has reported.
-	reportedCount, savedSize uint64
+	reportedCount uint64
+	savedSizes    map[protocol.Hash]uint64
 }
 
 func startMonitor(config Config) (*monitor, error) {
@@ -59,7 +62,7 @@ func startMonitor(config Config) (*monitor, error) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	m := &monitor{config: config, ledger: ledger, logID: genesis.Log.Descriptor.ComputeID(), cancel: cancel, changed: make(chan struct{})}
-	m.clockSlots = blockClockSlots{}
+	m.clockSlots, m.savedSizes = blockClockSlots{}, map[protocol.Hash]uint64{}
 	m.state.decidedCounts = make([]uint64, len(genesis.Validators))
 	nextIndexes := make([]uint64, len(genesis.Validators))
 	m.poller.Go(func() {
@@ -148,7 +151,7 @@ func (m *monitor) recordReport(validator int, raw api.Record, observed history.T
 	}
 	record, recorder := new(protocol.Record), m.config.Recorder
 	// A record that cannot be decoded leaves a gap, which the checker reports.
-	if err := wire.Decode(raw.Data, record); err != nil || record.Log != m.logID {
+	if err := wire.Decode(raw.Data, record); err != nil || (record.Log != m.logID && record.Progress == nil && record.Verdict == nil) {
 		return
 	}
 	final := history.FinalRecord{
@@ -157,27 +160,38 @@ func (m *monitor) recordReport(validator int, raw api.Record, observed history.T
 	}
 	switch {
 	case record.Verdict != nil:
-		m.recordVerdict(record.Verdict, final)
+		m.recordVerdict(m.getSuccessorID(record.Log), record.Verdict, final)
 	case record.Conviction != nil:
 		recorder.Record(&history.Conviction{Number: record.Conviction.Number, Evidence: record.Conviction.Evidence.Kind(), FinalRecord: final})
-	case record.Progress != nil && record.Progress.Saved.Size > m.savedSize:
-		m.savedSize = record.Progress.Saved.Size
-		recorder.Record(&history.Commitment{LogSize: m.savedSize, FinalRecord: final})
+	case record.Progress != nil && record.Progress.Saved.Size > m.savedSizes[record.Log]:
+		m.savedSizes[record.Log] = record.Progress.Saved.Size
+		recorder.Record(&history.Commitment{LogSize: record.Progress.Saved.Size, Log: m.getSuccessorID(record.Log), FinalRecord: final})
 	}
-	if isFirstReport && m.config.OnRecord != nil {
+	if isFirstReport && record.Log == m.logID && m.config.OnRecord != nil {
 		m.config.OnRecord(raw, record, observed)
 	}
 }
 
-func (m *monitor) recordVerdict(verdict *protocol.Verdict, final history.FinalRecord) {
+// getSuccessorID returns log, or zero if that is the genesis log.
+func (m *monitor) getSuccessorID(log protocol.Hash) protocol.Hash {
+	if log == m.logID {
+		return protocol.Hash{}
+	}
+	return log
+}
+
+func (m *monitor) recordVerdict(successorID protocol.Hash, verdict *protocol.Verdict, final history.FinalRecord) {
 	event := &history.Verdict{
-		Epoch: verdict.Epoch, Outcome: verdict.Outcome, Reason: verdict.Reason, FinalRecord: final,
+		Epoch: verdict.Epoch, Outcome: verdict.Outcome, Reason: verdict.Reason, Log: successorID, FinalRecord: final,
 		LedgerWrites: verdict.LedgerWrites, HashCount: verdict.HashCount, AuditedSize: verdict.Audited.Size,
 	}
 	for _, bundle := range verdict.Bundles {
 		event.BundledCount += bundle.Attestations.Size
 	}
-	m.config.Recorder.Record(event)
+	if m.config.Recorder.Record(event); !successorID.IsZero() {
+		m.state.successorDecidedCount = max(m.state.successorDecidedCount, verdict.Epoch+1)
+		return
+	}
 	if verdict.Epoch == uint64(len(m.state.outcomes)) {
 		m.state.outcomes = append(m.state.outcomes, verdict.Outcome)
 	}
