@@ -13,6 +13,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [One deadline for an omission](fixed-deadline.md)
 - [What a member does about heads without a checkpoint](member-obligations.md)
 - [Relaying the status](relayed-status.md)
+- [The age of a status, and checks that fail](status-age.md)
 - [Reports of unconfirmed views](reports.md)
 - Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
 - [A provider that withholds its checkpoints](withheld-checkpoints.md)
@@ -336,6 +337,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Forced deletions](forced-deletions.md)
 - [Reads without the provider](member-reads.md)
 - [Owner policies](owner-policies.md)
+- [Enforcing the ledger's owner policy](enforced-owner-policies.md)
+- Bug: [A successor log hid a revoked key and a missing one](bug-successor-hides-key-history.md)
 - Bug: [A follower could answer a read that preceded a forced deletion](bug-follower-answered-a-read-before-a-forced-deletion.md)
 - Bug: [Forcing turned a short stall into a failed bulk deletion](bug-forcing-amplified-a-stall.md)
 - Bug: [`--delete-records` could use a listing from before the revocation](bug-listing-before-a-saved-revocation.md)
