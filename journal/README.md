@@ -335,6 +335,8 @@ One file for each design decision or bug, with the options, their numbers and th
 ## Revocation and the owner's keys
 
 - [Forced deletions](forced-deletions.md)
+- [A deletion applies once, in one of its two forms](forced-deletion-applies-once.md)
+- [A cosignature states a minimum read size](minimum-read-size.md)
 - [Reads without the provider](member-reads.md)
 - [Owner policies](owner-policies.md)
 - [Enforcing the ledger's owner policy](enforced-owner-policies.md)

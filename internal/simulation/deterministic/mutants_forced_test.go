@@ -4,7 +4,7 @@ const forcedCorePath = "internal/aggregator/audit/forced.go"
 
 var forcingMutants = map[string]mutant{
 	"cosigns despite a due deletion":             {Confirmation, []patch{{forcedCorePath, "\t\t\treturn held.Key\n", ""}}},
-	"deletion is not stored":                     {Confirmation, []patch{{forcedCorePath, "c.putValue(added.makeKey(), added)", ""}}},
+	"deletion is not stored":                     {Confirmation, []patch{{forcedCorePath, "c.putValue(added.makeKey(), added)", ""}, {forcedCorePath, "c.putValue(held.makeKey(), held)", ""}}},
 	"recovered deletion is not due":              {Confirmation, []patch{{forcedCorePath, "isStarting := !c.cosigner.hasHandover", "isStarting := false"}}},
 	"peers' deletions are ignored":               {Confirmation, []patch{{forcedCorePath, "len(summary.Deletions) == 0 ||", "true ||"}}},
 	"ok despite a withheld deletion":             {Detection, []patch{{"internal/aggregator/audit/reports.go", " && !c.isWriteWithheld()", ""}}},

@@ -37,8 +37,8 @@ var survivingMutants = []string{
 	"heartbeat_commits_old_entries", "overdue_quorum", "recovery_from_the_last_disk", "restore_of_the_longest_log",
 	// The rule for cosigned heads overlaps these two.
 	"confirmed_head_is_not_due", "other_branch_blocks_the_verdict",
-	// At least 3 of 800 seeds catch the first, and none the second.
-	"overdue_before_handover", "peer's_deletion_is_not_verified",
+	// At least 3 of 800 seeds catch it.
+	"overdue_before_handover",
 }
 
 // patch replaces original, which must occur exactly once in the file at path below the module root.

@@ -30,6 +30,19 @@ func listFormatEvidence() map[bool][]namedEvidence {
 		return namedEvidence{name, evidence}
 	}
 	chained := newChained(after.Records["acme/key"].Hash())
+	// buildForced replaces a chained record with a chain depth of 1.
+	buildForced := func(name string, chainStartOffset uint64, operationID protocol.OperationID) namedEvidence {
+		log, record := after.Fork(), *chained
+		log.AppendWrite(chained)
+		record.Version, record.Predecessor, record.ChainDepth = chained.Version+1, chained.Hash(), 1
+		after.SignWrite(&record, protocoltest.NewKey("acme"))
+		log.AppendWrite(&record)
+		forced := log.NewWrite("acme", "acme/key", nil)
+		forced.Version, forced.IsForced, forced.MaxChainStart, forced.OperationID = 1000, true, record.Version-1-chainStartOffset, operationID
+		forced.SetReplacedVersion(record.Version)
+		after.SignWrite(forced, protocoltest.NewKey("acme"))
+		return build(name, log, forced, "acme/key", true)
+	}
 	governed := after.Fork()
 	signPolicy := func(policy *protocol.SignedPolicy) *protocol.Write {
 		write := protocol.NewPolicyWrite(policy)
@@ -59,6 +72,8 @@ func listFormatEvidence() map[bool][]namedEvidence {
 			build("forged activation", before, &forged, protocol.ActivationKey, false),
 			build("repeated activation", after, activation, protocol.ActivationKey, true),
 			build("format 1 after the activation", after, before.NewWrite("acme", "acme/key", nil), "acme/key", true),
+			buildForced("forced deletion above its limit", 1, protocol.OperationID{1}),
+			buildForced("forced deletion of its own operation", 0, chained.OperationID),
 			build("another predecessor", after, newChained(protocol.Hash{1}), "acme/key", true),
 		},
 		false: {
@@ -69,6 +84,7 @@ func listFormatEvidence() map[bool][]namedEvidence {
 			buildUnderPolicy("valid first policy", after, signPolicy(first), 0),
 			buildUnderPolicy("valid second policy", governed, signPolicy(second), 1),
 			build("valid policy with the proof of its key", governed, signPolicy(second), protocol.FormatPolicyKey(2), true),
+			buildForced("forced deletion of a kept chain", 0, protocol.OperationID{1}),
 			build("valid activation", before, activation, protocol.ActivationKey, false),
 			build("valid activation with two proofs", before, activation, protocol.ActivationKey, true),
 			build("valid chained write", after, chained, "acme/key", true),
