@@ -77,7 +77,7 @@ const (
 	// WriteSuperseded may or may not have been applied: no node of the current log retains the entry of a version that it may hold.
 	// After a restart, those include the lower versions that a queued write could have got.
 	WriteSuperseded WriteState = "superseded"
-	// WriteWithdrawn is no longer sent, because it was canceled, or refused as too large or for lack of space. A server that
+	// WriteWithdrawn is no longer sent, because it was canceled, or refused for its size, for lack of space or for a replaced owner key. A server that
 	// kept it can apply it until its key has another version, which [Client.CancelWrite] brings about.
 	WriteWithdrawn WriteState = "withdrawn"
 )

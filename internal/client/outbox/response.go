@@ -243,7 +243,7 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 		o.stopWrite(refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
 	case !isExhausted: // Another replica may accept the write.
-	case signed.RegistrationVersion == 0 && protocol.HasCode(refusal, protocol.CodeForbidden): // It has not failed, because a later policy may name its signer again.
+	case refused.isRefusedAsOwner(): // It has not failed, because a later policy may name its signer again.
 		o.stopWrite(refused, fmt.Errorf("%w: the servers refuse key %q version %d, because its signer is not the owner's current key: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refusal.Error()))
 	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
@@ -254,6 +254,10 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 			o.detachWrite(queue.getLastPending(), refusal)
 		}
 	}
+}
+
+func (w *write) isRefusedAsOwner() bool {
+	return w.Write.RegistrationVersion == 0 && protocol.HasCode(w.Problem, protocol.CodeForbidden)
 }
 
 // releaseDeletion reports whether a deletion applies if the first pending write is withdrawn. One that expects the pending writes
