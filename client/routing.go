@@ -50,7 +50,7 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 	}
 	c.network.status.prefetch(&c.affinity)
 	response, err := balancer.Call(ctx, request)
-	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) {
+	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) && !routing.IsShed(err) {
 		if c.network.status.checkAfterFailure(ctx); nodes.lifetime.Err() != nil && ctx.Err() == nil {
 			err = errReconfigured
 		}

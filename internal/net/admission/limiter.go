@@ -15,7 +15,7 @@ import (
 const (
 	// TargetDelay is the queue delay up to which nothing is refused. The fraction rises by 1 in each further fractionDelay.
 	TargetDelay        = 50 * time.Millisecond
-	fractionDelay      = time.Second
+	fractionDelay      = 500 * time.Millisecond
 	maxRefusedFraction = 0.75
 	// The retry time is retryDelayRatio times the queue delay, less a random part of up to retrySpread.
 	retryDelayRatio = 16

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -60,6 +61,8 @@ type Balancer struct {
 type requestClass struct {
 	limiter Limiter
 	latency *RoundTrip
+	// answeredAt is the uptime of the latest success of a call that was late or had to wait for a connection.
+	answeredAt atomic.Int64
 }
 
 type serverLoad struct {

@@ -90,14 +90,26 @@ func (b *Balancer) admitFirstAttempt(index int, now time.Duration) int {
 	return connectedIndex
 }
 
+// getSlowHedgeTime returns when c is hedged although its replica is only slow. An unsent call waits while that replica answers.
+func (c *replicaCall) getSlowHedgeTime() time.Duration {
+	if c.first.byteCount == 0 {
+		return max(c.startedAt, time.Duration(c.first.node.answeredAt.Load())) + slowDialDelay
+	}
+	return c.first.sentAt + slowDialDelay
+}
+
 // getDialTime returns the uptime before which the budget has no dial for next, or 0. With isStarting, it spends one that is due. c may be nil.
 func (c *replicaCall) getDialTime(next *target, now time.Duration, isHedge, isStarting bool) time.Duration {
 	if c == nil || c.balancer.options.AvoidsSlowServers {
 		return 0
 	}
-	b := c.balancer
+	b, isOverloaded := c.balancer, isHedge && c.balancer.reads.limiter.isOverloaded(now)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	// A hedge adds to an overload even on an open connection, and keeps another call's dial from being abandoned.
+	if hedgeAt := c.getSlowHedgeTime(); now < hedgeAt && (isOverloaded || (isHedge && now < b.budget.slowUntil && next.node.answeredAt.Load() == 0)) {
+		return hedgeAt
+	}
 	if !next.isSecondAttempt && !b.needsDial(slices.Index(b.servers, next.node), now) {
 		return 0
 	}

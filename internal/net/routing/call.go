@@ -106,10 +106,16 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 	for ctx.Err() == nil {
 		r.mutex.Lock()
 		now := ReadUptime()
-		next := r.schedule.planNext(now)
+		next, isSent := r.schedule.planNext(now), r.schedule.countBytes() > 0
 		r.mutex.Unlock()
 		if next.err != nil {
 			return r.results, next.err
+		}
+		var nextRetryTime <-chan struct{}
+		if r.replicas != nil && !isSent {
+			if nextRetryTime, next.err = r.replicas.class.limiter.checkUnsentCall(r.replicas.startedAt, now); next.err != nil {
+				return r.results, next.err
+			}
 		}
 		if next.target != nil || r.schedule.targets[0].isLate {
 			failoverAt = min(failoverAt, now)
@@ -133,6 +139,7 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 		select {
 		case <-ctx.Done():
 		case <-timer.C:
+		case <-nextRetryTime:
 		case <-r.replicas.getReplacedChannel():
 			return r.results, r.replicas.balancer.options.CheckConfiguration()
 		case hedgeSlots <- struct{}{}:
@@ -152,7 +159,9 @@ func (r *runningCall[T]) startAttempt(ctx context.Context, next plan) error {
 			return err
 		}
 	}
-	if r.replicas.getDialTime(next.target, ReadUptime(), next.isHedge, true) > 0 { // Another call has just spent the budget.
+	r.mutex.Lock()
+	dialAt := r.replicas.getDialTime(next.target, ReadUptime(), next.isHedge, true)
+	if r.mutex.Unlock(); dialAt > 0 { // Another call has just spent the budget.
 		return nil
 	}
 	if next.target.isSecondAttempt {
@@ -217,6 +226,7 @@ func (r *runningCall[T]) recordOutcome(ctx context.Context, finished outcome[T])
 func (r *runningCall[T]) addSample(sample time.Duration) {
 	// Other nodes' answers include syncs and queues, so they serve only as a first sample.
 	if _, isMeasured := r.RoundTrip.Get(); r.replicas != nil {
+		r.replicas.latency = sample
 		r.replicas.class.latency.AddSample(sample)
 	} else if !isMeasured && r.Hold == 0 {
 		r.RoundTrip.AddSample(sample)

@@ -26,8 +26,10 @@
 //     write goes only to connected replicas.
 //   - Concurrency: Each 429 lowers the client's limit of concurrent reads, or of writes, by one, down to 1. A refused call keeps its slot,
 //     so new calls wait for its retry time. A success raises the limit by one, or by 1/8 above 16. A retry time fails the reads that have
-//     waited for a slot for 2 s. Once retry times under 5 s apart span 2 s, a client with up to 64 unanswered reads fails new ones at once
-//     during each.
+//     waited for a slot or a connection for 2 s.
+//   - Overload: It lasts for 5 s after a retry time, or after a read of over 500 ms within 30 s of one. Either sets the limit of a client
+//     with up to 64 unanswered reads to 1, and a faster read raises it by 1/8. A call is hedged only after 3 s. Once the overload spans 2 s,
+//     such a client fails new reads during each retry time, and those that have waited for 500 ms. A read that it sheds checks no status.
 //   - 429 without one, as from a proxy: One other node is tried at once. The call then pauses for as long as it has been overloaded,
 //     between 25 ms and 1 s ±50%, and stays with those two nodes for 1 s.
 //   - 5xx, or no connection: That node is retried after a quarter of the call's age, within the same bounds.

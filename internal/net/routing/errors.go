@@ -21,6 +21,20 @@ func (e finalError) Unwrap() error { return e.error }
 // MarkFinal returns err as a failure after which a [Call] does not try that node again.
 func MarkFinal(err error) error { return finalError{err} }
 
+type shedError struct{ error }
+
+func (e shedError) Unwrap() error { return e.error }
+
+func newShedError(refusal error) error {
+	return shedError{fmt.Errorf("%w: %w", clienterror.ErrUnavailable, refusal)}
+}
+
+// IsShed reports whether the client itself failed a read, because a node has refused another one as overloaded.
+func IsShed(err error) bool {
+	_, found := errors.AsType[shedError](err)
+	return found
+}
+
 func isFinal(err error) bool {
 	_, isMarked := errors.AsType[finalError](err)
 	return isMarked || clienterror.IsPermanentRefusal(err)

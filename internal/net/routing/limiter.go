@@ -3,11 +3,8 @@ package routing
 import (
 	"container/list"
 	"context"
-	"fmt"
 	"sync"
 	"time"
-
-	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 )
 
 const (
@@ -16,12 +13,13 @@ const (
 	// Above it, callsPerIncrease such calls do. A refusal lowers the limit
 	// by one, so an overloaded cluster refuses about one call for that many answers.
 	callsPerIncrease = 8
-	// maxReadQueueDelay bounds the backlog of reads, which would otherwise prolong an overload by their whole timeout.
-	maxReadQueueDelay = 2 * time.Second
-	// Once retry times at most overloadMemory apart span briefOverload, a client with up to maxSessionCalls unanswered reads
-	// fails new ones during each. If they waited, the node would get its whole load a little later (journal/queue-delay.md).
-	briefOverload, overloadMemory = maxReadQueueDelay, 5 * time.Second
-	maxSessionCalls               = 64
+	// An overload lasts until overloadMemory after the latest retry time, or after a slow read within slowMemory of that. There is no slow start in it, and a read waits for
+	// at most maxReadQueueDelay. A longer backlog would prolong the overload by the reads' whole timeout.
+	overloadMemory, maxReadQueueDelay = 5 * time.Second, 2 * time.Second
+	// A session has up to maxSessionCalls unanswered reads. In an overload, a retry time or a read that takes over maxSessionDelay sets its limit to 1.
+	// After briefOverload, it fails new reads during each retry time, and others wait for at most maxSessionDelay (journal/flash-crowd.md).
+	maxSessionCalls                = 64
+	briefOverload, maxSessionDelay = maxReadQueueDelay, 500 * time.Millisecond
 )
 
 // Limiter bounds the concurrent calls of a process to what the servers have
@@ -37,16 +35,21 @@ type Limiter struct {
 	// scaledLimit is the limit times callsPerIncrease, or 0 for none.
 	scaledLimit int
 	waiters     list.List // of *limiterWaiter
-	// refusal fails new calls until the uptime retryAt, unless it is nil.
-	refusal                error
-	overloadStart, retryAt time.Duration
+	// refusal is nil outside an overload. Its retry time ends at the uptime retryAt.
+	refusal                             error
+	overloadStart, overloadEnd, retryAt time.Duration
+	// isLasting says that the overload of a session has exceeded briefOverload.
+	isLasting bool
+	// nextRetryTime, unless it is nil, is closed by the next recordRetryTime.
+	nextRetryTime chan struct{}
 }
 
 type limiterWaiter struct {
 	// result receives nil when the call may start.
 	result chan error
-	// queuedAt is an uptime, or never for a retry.
+	// queuedAt is an uptime.
 	queuedAt time.Duration
+	isRetry  bool
 }
 
 func (l *Limiter) hasCapacity() bool {
@@ -57,19 +60,18 @@ func (l *Limiter) hasCapacity() bool {
 // A call with an earlier refusal precedes the other waiters.
 func (l *Limiter) Acquire(ctx context.Context, refusal error) error {
 	l.mutex.Lock()
-	if l.refusal != nil && refusal == nil && ReadUptime() < l.retryAt {
+	if l.isLasting && refusal == nil && ReadUptime() < l.retryAt {
 		defer l.mutex.Unlock()
-		return fmt.Errorf("%w: %w", clienterror.ErrUnavailable, l.refusal)
+		return newShedError(l.refusal)
 	}
 	if l.hasCapacity() {
 		l.callCount++
 		l.mutex.Unlock()
 		return nil
 	}
-	waiter := &limiterWaiter{result: make(chan error, 1), queuedAt: ReadUptime()}
+	waiter := &limiterWaiter{result: make(chan error, 1), queuedAt: ReadUptime(), isRetry: refusal != nil}
 	element := l.waiters.PushBack(waiter)
 	if refusal != nil {
-		waiter.queuedAt = never
 		l.waiters.MoveToFront(element)
 	}
 	l.mutex.Unlock()
@@ -91,19 +93,45 @@ func (l *Limiter) Acquire(ctx context.Context, refusal error) error {
 }
 
 // Release ends a call, and lowers the limit, to no less than slowStartLimit, if isOverloaded is set.
-func (l *Limiter) Release(isOverloaded bool) {
+func (l *Limiter) Release(isOverloaded bool) { l.finishCall(isOverloaded, 0) }
+
+func (l *Limiter) finishCall(isOverloaded bool, latency time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.callCount--
-	switch {
+	switch isSlow := l.refusal != nil && l.updateOverload(ReadUptime(), latency); {
+	case isSlow:
 	case isOverloaded:
 		l.scaledLimit = max(l.callCount, slowStartLimit) * callsPerIncrease
-	case l.scaledLimit >= slowStartLimit*callsPerIncrease:
+	case l.scaledLimit >= slowStartLimit*callsPerIncrease || l.refusal != nil:
 		l.scaledLimit++
 	case l.scaledLimit > 0:
 		l.scaledLimit += callsPerIncrease
 	}
 	l.admitWaiters()
+}
+
+// updateOverload takes the latency of a read in an overload, and reports whether that prolongs it. The caller holds the mutex.
+func (l *Limiter) updateOverload(now, latency time.Duration) (isSlow bool) {
+	if isSlow = latency > maxSessionDelay && now <= l.overloadEnd && now < l.retryAt+slowMemory && l.isSession(); isSlow {
+		l.extendOverload(now)
+	} else if now > l.overloadEnd {
+		l.refusal, l.isLasting = nil, false
+	}
+	if l.isLasting {
+		l.shedWaiters(now)
+	}
+	return isSlow
+}
+
+func (l *Limiter) isSession() bool { return l.callCount+l.waiters.Len() <= maxSessionCalls }
+
+// extendOverload records that the node is overloaded until the uptime until. The caller holds the mutex.
+func (l *Limiter) extendOverload(until time.Duration) {
+	if l.isSession() {
+		l.scaledLimit = callsPerIncrease
+	}
+	l.overloadEnd, l.isLasting = max(l.overloadEnd, until+overloadMemory), l.isSession() && until-l.overloadStart > briefOverload
 }
 
 // recordRefusal lowers the limit while the refused call keeps its slot, so that new calls wait for its retry time too.
@@ -129,28 +157,65 @@ func (l *Limiter) reacquire(ctx context.Context, refusal error) error {
 	return l.Acquire(ctx, refusal)
 }
 
-// shedWaiters takes a refusal with a retry time. It fails the new calls that have waited for maxReadQueueDelay, or all in a lasting overload.
-func (l *Limiter) shedWaiters(refusal error) {
+// recordRetryTime follows recordRefusal for a read whose refusal has a retry time.
+func (l *Limiter) recordRetryTime(refusal error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := ReadUptime()
-	if l.retryAt == 0 || now > l.retryAt+overloadMemory {
+	if l.refusal == nil || now > l.overloadEnd {
 		l.overloadStart = now
 	}
-	l.refusal, l.retryAt = nil, max(l.retryAt, now+getRetryAfter(refusal))
-	if l.retryAt-l.overloadStart > briefOverload && l.callCount+l.waiters.Len() <= maxSessionCalls {
-		l.refusal = refusal
+	l.refusal, l.retryAt = refusal, max(l.retryAt, now+getRetryAfter(refusal))
+	l.extendOverload(l.retryAt)
+	if l.shedWaiters(now); l.nextRetryTime != nil {
+		close(l.nextRetryTime)
+		l.nextRetryTime = nil
 	}
+}
+
+// getMaxQueueDelay returns how long a read may wait unsent. The caller holds the mutex.
+func (l *Limiter) getMaxQueueDelay(now time.Duration) time.Duration {
+	switch {
+	case l.refusal == nil || now > l.overloadEnd:
+		return never
+	case !l.isLasting:
+		return maxReadQueueDelay
+	case now < l.retryAt:
+		return 0
+	}
+	return maxSessionDelay
+}
+
+func (l *Limiter) isOverloaded(now time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.getMaxQueueDelay(now) != never
+}
+
+// checkUnsentCall fails a call beyond the limit that has waited too long for a connection, or returns the signal to check it again.
+func (l *Limiter) checkUnsentCall(startedAt, now time.Duration) (<-chan struct{}, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now-startedAt >= l.getMaxQueueDelay(now) && l.callCount > l.scaledLimit/callsPerIncrease {
+		return nil, newShedError(l.refusal)
+	}
+	if l.nextRetryTime == nil {
+		l.nextRetryTime = make(chan struct{})
+	}
+	return l.nextRetryTime, nil
+}
+
+// shedWaiters fails the calls that have waited too long. The caller holds the mutex.
+func (l *Limiter) shedWaiters(now time.Duration) {
+	maxDelay := l.getMaxQueueDelay(now)
 	for next := l.waiters.Front(); next != nil; {
 		element, waiter := next, next.Value.(*limiterWaiter)
-		if next = next.Next(); waiter.queuedAt == never {
-			continue
-		}
-		if now-waiter.queuedAt < maxReadQueueDelay && l.refusal == nil {
+		if next = next.Next(); now-waiter.queuedAt >= maxDelay {
+			l.waiters.Remove(element)
+			waiter.result <- newShedError(l.refusal)
+		} else if !waiter.isRetry {
 			return
 		}
-		l.waiters.Remove(element)
-		waiter.result <- fmt.Errorf("%w: %w", clienterror.ErrUnavailable, refusal)
 	}
 }
 

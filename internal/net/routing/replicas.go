@@ -81,8 +81,9 @@ func (b *Balancer) Call(ctx context.Context, request Request) (Response, error) 
 	b.startCall(slices.Index(b.servers, replica))
 	pending := replica.Start(ctx, request.Route, request.Body)
 	if body, isComplete := pending.Await(limitWait(ctx, b.options.RoundTrip.getHedgeDelay())); isComplete {
-		class.latency.AddSample(ReadUptime() - startedAt)
-		class.limiter.Release(false)
+		latency := ReadUptime() - startedAt
+		class.latency.AddSample(latency)
+		class.limiter.finishCall(false, latency)
 		b.recordAttempt(ctx, request.Affinity, replica, startedAt, nil)
 		return Response{Body: body, Replica: replica}, nil
 	}
@@ -111,8 +112,8 @@ type replicaCall struct {
 	balancer *Balancer
 	class    *requestClass
 	first    target
-	// startedAt is the uptime of the first attempt.
-	startedAt time.Duration
+	// startedAt is the uptime of the first attempt. latency is that of the successful one, if that was small.
+	startedAt, latency time.Duration
 
 	hasLimiterSlot, hasHedgeSlot bool
 	// ended is nil until reportOutage, and is closed when the call ends.
@@ -136,7 +137,7 @@ func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pen
 	if c.first.start(startedAt); pending.IsSent() {
 		c.first.recordProgress(len(c.Route)+len(c.Body), startedAt)
 	}
-	return Call[Response]{
+	response, err := Call[Response]{
 		Nodes: append([]*Node{replica}, b.listAlternatives(&c.Request, replica, ReadUptime())...), RoundTrip: b.options.RoundTrip,
 		Attempt: c.attempt, IsFatal: isConfigurationError, replicas: c,
 		finishFirst: func(ctx context.Context, _ *Node) (Response, error) {
@@ -145,6 +146,10 @@ func (c *replicaCall) finishWithFailover(ctx context.Context, replica *Node, pen
 			return Response{Body: body, Replica: replica}, err
 		},
 	}.GetFirst(ctx)
+	if err == nil {
+		c.class.answeredAt.Store(int64(ReadUptime()))
+	}
+	return response, err
 }
 
 // computeMinHedgeDelay is 0 for a read without edges. The cluster replicates each copy of a
@@ -177,7 +182,7 @@ func (c *replicaCall) recordFailure(err error) {
 		return
 	}
 	if c.class.limiter.recordRefusal(); !c.IsWrite && getRetryAfter(err) > 0 {
-		c.class.limiter.shedWaiters(err)
+		c.class.limiter.recordRetryTime(err)
 	}
 }
 
@@ -193,7 +198,7 @@ func (c *replicaCall) admitRetry(ctx context.Context, lastErr error) error {
 
 func (c *replicaCall) releaseResources() {
 	if c.hasLimiterSlot {
-		c.class.limiter.Release(false)
+		c.class.limiter.finishCall(false, c.latency)
 	}
 	if c.hasHedgeSlot {
 		<-c.balancer.hedgeSlots
@@ -207,6 +212,9 @@ func (c *replicaCall) releaseResources() {
 func (c *replicaCall) getOutageTime(failoverAt time.Duration) time.Duration {
 	if c == nil || c.ended != nil || failoverAt == never {
 		return never
+	}
+	if !c.IsWrite { // A backlog is no outage.
+		failoverAt = max(failoverAt, time.Duration(c.class.answeredAt.Load()))
 	}
 	return failoverAt + c.balancer.options.RoundTrip.ExtendTimeout(outageDelay)
 }

@@ -11,6 +11,7 @@ import { type Observation, verifyObservation } from "../protocol/observation.js"
 import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
 import type { AttemptHook, ServerRequest } from "../routing/nodes.js";
+import { getRetryAfterMs } from "../routing/status-error.js";
 import type { Confirmer, PendingView } from "./confirmer.js";
 import type { Context } from "./context.js";
 import { EdgeFinder } from "./edges.js";
@@ -284,8 +285,8 @@ export class Exchanger {
     return parent.run((scope) => {
       network.watchConfigurations(scope, network.nodes.roundTrip.extendTimeout(SERVER_OUTAGE_MS));
       return network.nodes.callServer(scope, network.provider, request).catch(async (error: unknown) => {
-        // Replaced servers may refuse at once.
-        if (!scope.signal.aborted) await isFulfilled(scope.wait(network.checkStatusAfterFailure()));
+        // Replaced servers may refuse at once. Only a read that the client has shed ends with a retry time.
+        if (!scope.signal.aborted && !getRetryAfterMs(error)) await isFulfilled(scope.wait(network.checkStatusAfterFailure()));
         throw scope.signal.reason === RECONFIGURED ? RECONFIGURED : error;
       });
     });

@@ -4,8 +4,8 @@ import { getHttpStatus, OVERLOADED_STATUS } from "./status-error.js";
 const MIN_DIAL_INTERVAL_MS = 1500;
 const MAX_DIAL_INTERVAL_MS = 4000;
 /** For `SLOW_MEMORY_MS` after a replica has proved slow and not dead, a call dials another only after `SLOW_DIAL_DELAY_MS` of silence. */
-const SLOW_MEMORY_MS = 30_000;
-const SLOW_DIAL_DELAY_MS = 3000;
+export const SLOW_MEMORY_MS = 30_000;
+export const SLOW_DIAL_DELAY_MS = 3000;
 const UNAVAILABLE_STATUS = 503;
 
 /**

@@ -2,7 +2,7 @@ import type { Scope } from "../concurrency/scope.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { describeError } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
-import type { DialBudget } from "./budget.js";
+import { type DialBudget, SLOW_DIAL_DELAY_MS } from "./budget.js";
 import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS, type RoundTrip } from "./round-trip.js";
 import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS } from "./status-error.js";
 
@@ -67,6 +67,7 @@ interface HedgedPlan<T> extends CallPlan<T> {
 /** What a read or a write adds to its call. */
 export interface ReplicaPlan {
   budget: DialBudget;
+  isOverloaded: () => boolean;
   hasEdges: boolean;
   needsDial: (endpoint: Endpoint) => boolean;
   onOverload: (refusal: unknown) => void;
@@ -197,6 +198,9 @@ export class HedgedCall<T> {
   /** Returns the time before which `target` may not be dialed, or 0. The first attempt is free. */
   #getDialTime({ endpoint, state }: Target, now: number): number {
     const { replicas, getHealth } = this.plan;
+    // A hedge adds to an overload even on an open connection.
+    const hedgeAt = replicas?.isOverloaded() && this.#listTargets("running", "late").length > 0 ? this.#startedAt + SLOW_DIAL_DELAY_MS : 0;
+    if (hedgeAt > now) return hedgeAt;
     if (this.#targets[0]?.state === "unstarted" || !(replicas?.needsDial(endpoint) ?? !getHealth(endpoint).isConnected(now))) return 0;
     const budgetAt = replicas?.budget.getDialTime(this.#startedAt, this.#listTargets("running", "late").length > 0) ?? 0;
     const dialAt = Math.max(budgetAt, state === "unstarted" ? this.#firstDialAt : 0);

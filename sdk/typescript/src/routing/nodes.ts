@@ -165,6 +165,7 @@ export class Nodes {
     const limiter = isWrite ? this.#writeLimiter : this.#readLimiter;
     const replicas: ReplicaPlan = {
       budget: this.#budget,
+      isOverloaded: () => this.#readLimiter.isOverloaded,
       hasEdges: provider.edges.length > 0,
       needsDial: (endpoint) => this.#needsDial(endpoint),
       onOverload: (refusal) => limiter.recordRefusal(refusal, isWrite ? 0 : getRetryAfterMs(refusal)),
