@@ -18,3 +18,5 @@ If the known term is above the clock, the new term is the next one with the low 
 The raise before a load is deleted. With the new rule, none of 200 simulator seeds caught its mutant.
 
 **Tests.** `TestReplicaReplacesItsStoreAfterARestoreWithoutALoad`. The simulator requires one leading process for each term across all restores, which the mutant `cold_start_repeats_a_term` violates.
+
+The schedule "two candidates of one term" restarts two of three voters, which is now a cold start and hid the mutant `vote_in_the_recovered_term`. In half of its runs it now restarts only the leader.

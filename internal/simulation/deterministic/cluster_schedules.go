@@ -315,6 +315,20 @@ func (d *director) electTwiceInOneTerm() {
 	d.split(second)
 	requestVote(first, voter)
 	resumeFirst()
+	if w.drawChance(0.5) { // The restart of the leader alone is no cold start, so the term stays.
+		d.allowOnly(func(m *peerMessage) bool { return m.isAmong(first, voter) && !m.hasRaftType(raftpb.MsgApp) })
+		d.waitUntil(100, first.isLeader)
+		first.diskDelayMillis = 0
+		w.crashProcessFor(first.process, 1)
+		d.allowOnly((*peerMessage).isRecovery)
+		resumeSecond()
+		d.sleep(5)
+		d.waitUntil(200, first.isRecovered)
+		d.split()
+		requestVote(second, first)
+		d.sendRequests(4000)
+		return
+	}
 	hasEntryOfTerm := func() bool { return voter.getLastPosition().Term > term }
 	d.waitUntil(100, hasEntryOfTerm)
 	inFlight := d.addFilter(true, func(m *peerMessage) bool { return m.from == first && m.to == voter && m.hasRaftType(raftpb.MsgApp) })

@@ -30,7 +30,7 @@ var serverMutants = map[string]mutant{
 		{recoveryPath, "if request.IsColdStart {", "if false {"}, {continuityPath, "c.requireSize(head.Size)", "_ = head"},
 	}},
 	"bootstrap_of_a_known_log":   {Progress, []patch{{recoveryPath, "return RefusalNoBootstrap", `return ""`}}},
-	"vote_in_the_recovered_term": {Progress, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
+	"vote_in_the_recovered_term": {Rule, []patch{{recoveryPath, "Vote: &c.id, ", ""}}},
 	"vote_below_the_floor":       {NoFalseConviction, []patch{{raftPath, "!candidate.IsBefore(c.recovery.outcome.floor)", "!candidate.IsBefore(Position{})"}}},
 	"recovered_below_the_floor":  {NoFalseConviction, []patch{{raftPath, "c.state.Last.IsBefore(c.recovery.outcome.floor)", "false"}}},
 	"campaign_during_recovery": {NoFalseConviction, []patch{
