@@ -14,12 +14,19 @@ import (
 func (e *edge) runBatch(ctx context.Context, b *batch) {
 	defer b.recycle()
 	defer e.releaseKeys(b.reads)
-	confirmation, err := e.fetchBatch(ctx, b)
-	if e.needsProbe.Store(err != nil); err != nil {
+	failReads := func(newError func() error) {
 		e.metrics.failedReads.Add(float64(len(b.reads)))
 		for _, read := range b.reads {
-			read.call.Fail(protocol.Errorf(protocol.CodeUnavailable, "no server answered this edge: %v", err))
+			read.call.Fail(newError())
 		}
+	}
+	finishWatch := e.outage.watchBatch(len(b.reads), func() { failReads(newOutageRefusal) })
+	confirmation, err := e.fetchBatch(ctx, b)
+	if e.needsProbe.Store(err != nil); finishWatch(err == nil) {
+		return
+	} else if err != nil {
+		unavailable := protocol.Errorf(protocol.CodeUnavailable, "no server answered this edge: %v", err)
+		failReads(func() error { return e.outage.convertError(err, unavailable) })
 		return
 	}
 	if !b.request.TakesConfirmation {

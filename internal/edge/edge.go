@@ -36,7 +36,7 @@ const (
 )
 
 var (
-	errOverloaded = protocol.Errorf(protocol.CodeOverloaded, "this edge has too many unanswered requests")
+	errOverloaded = &protocol.Error{Code: protocol.CodeOverloaded, Message: "this edge has too many unanswered requests", RetryAfter: minOutageRetryTime}
 	errStopping   = protocol.Errorf(protocol.CodeUnavailable, "this edge is stopping")
 	errRetired    = protocol.Errorf(protocol.CodeUnavailable, "the log of this edge has a successor")
 )
@@ -79,6 +79,7 @@ type edge struct {
 	isStopping, isRetired atomic.Bool
 	// needsProbe says that the latest batch or probe has failed.
 	needsProbe atomic.Bool
+	outage     outageDetector
 }
 
 // Run serves until ctx ends. It then refuses new reads and writes, and answers the admitted ones for up to a second.
@@ -191,7 +192,9 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 func (e *edge) followEdgeList(ctx context.Context) error {
 	for digest := (protocol.Hash{}); ctx.Err() == nil; _ = wait.Sleep(ctx, edgeListInterval) {
 		var response protocol.EdgesResponse
-		if err := cmp.Or(e.queryServer(ctx, protocol.RouteEdges, &digest, &response), e.probeServers(ctx), e.checkServing()); err != nil {
+		listErr := e.queryServer(ctx, protocol.RouteEdges, &digest, &response)
+		e.outage.isCutOff.Store(listErr != nil)
+		if err := cmp.Or(listErr, e.probeServers(ctx), e.checkServing()); err != nil {
 			e.node.SetNotReady(err.Error())
 			continue
 		}

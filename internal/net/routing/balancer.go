@@ -71,6 +71,9 @@ type serverLoad struct {
 	// These are uptimes.
 	answeredAt, refusedUntil time.Duration
 	movesAfterRefusal        bool
+	// aliveAt is the uptime of the latest answer or retry time, or 0 after another error. isBusy says that it was a retry time.
+	aliveAt time.Duration
+	isBusy  bool
 }
 
 // NewBalancer returns a Balancer for at least one server.
@@ -91,6 +94,11 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	// A client with one connection stays with a node that has named a retry time.
 	if index < 0 || now < b.loads[index].refusedUntil && b.loads[index].movesAfterRefusal || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
 		index = b.selectLeastLoaded(now)
+	}
+	if b.isFallback(index) && b.servers[index].needsDial(now) {
+		if liveIndex, _ := b.findLiveEdge(request, now, now); liveIndex >= 0 {
+			index = liveIndex
+		}
 	}
 	index = b.admitFirstAttempt(index, now)
 	b.mutex.Unlock()
@@ -184,6 +192,11 @@ func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error
 	b.callCount--
 	load.callCount--
 	b.budget.recordOutcome(b.servers[index], err)
+	if isBusy := err != nil && getErrorCode(err) == protocol.CodeOverloaded && getRetryAfter(err) > 0; err == nil || isBusy {
+		load.aliveAt, load.isBusy = now, isBusy
+	} else if getErrorCode(err) != 0 { // A canceled call shows nothing.
+		load.aliveAt = 0
+	}
 	switch {
 	case protocol.HasCode(err, protocol.CodeOverloaded) || isFinal(err):
 		load.refusedUntil, load.movesAfterRefusal = now+refusalPenalty, getRetryAfter(err) == 0 || b.options.AvoidsSlowServers

@@ -106,6 +106,11 @@ func (c *replicaCall) getDialTime(next *target, now time.Duration, isHedge, isSt
 	b, isOverloaded := c.balancer, isHedge && c.balancer.reads.limiter.isOverloaded(now)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.isFallback(slices.Index(b.servers, next.node)) && next.node.needsDial(now) {
+		if liveIndex, silentAt := b.findLiveEdge(&c.Request, c.startedAt, now); liveIndex >= 0 {
+			return silentAt
+		}
+	}
 	// A hedge adds to an overload even on an open connection, and keeps another call's dial from being abandoned.
 	if hedgeAt := c.getSlowHedgeTime(); now < hedgeAt && (isOverloaded || (isHedge && now < b.budget.slowUntil && next.node.answeredAt.Load() == 0)) {
 		return hedgeAt

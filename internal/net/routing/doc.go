@@ -48,6 +48,8 @@
 //     16 others, after 5 s without a store, then every minute, and every 5 s while a server answers in place of an edge.
 //   - Hedging: After a round trip and 1 s, since the edge fails over between servers itself. An error fails over at once, within the dial
 //     budget.
+//   - Live edge: No server is dialed for 5 s after an edge has named a retry time, or has answered during the call, unless it fails later.
+//     An edge names a retry time while its servers are reachable and do not answer, and returns 503 once it has lost them all.
 //   - Fallback: A client that only a server has answered tries its edges again after 30 s.
 //   - Opting out: A client with an endpoint_overrides entry for any server ignores edges.
 package routing

@@ -31,3 +31,23 @@ func TestClientPrefersTwoEdgesAndFallsBackToServers(t *testing.T) {
 		expectAnswer(0, 0, minHedgeMargin)
 	})
 }
+
+func TestClientDialsNoServerWhileAnEdgeNamesRetryTimes(t *testing.T) {
+	for _, lastStatus := range []int64{http.StatusServiceUnavailable, statusKilled, statusSilent} {
+		runOnNetwork(t, 5, 10*time.Millisecond, func(n *testNetwork) {
+			n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 2 // indexed like n.replicas
+			n.read(1)
+			n.replicas[0].status.Store(statusBusy)
+			n.replicas[1].status.Store(statusSilent)
+			n.startReads(30, time.Second, func(time.Duration, error) {})
+			for _, server := range n.replicas[2:] {
+				if count := server.connectionCount.Load(); count > 0 {
+					t.Errorf("a server got %d connections; expected 0", count)
+				}
+			}
+			n.replicas[0].status.Store(lastStatus)
+			time.Sleep(testRetryAfter)
+			n.read(1)
+		})
+	}
+}

@@ -119,3 +119,23 @@ test("a padded response does not prolong a read", (context) =>
     const durationMs = await measurePaddedCall(false);
     await expectFailure(() => assert.ok(durationMs < 60_000, `the read took ${durationMs} ms`));
   }));
+
+for (const lastStatus of [503, 0]) {
+  test(`no server is dialed while an edge names retry times, but after ${lastStatus || "silence"}`, (context) =>
+    runInVirtualTime(context, async () => {
+      let [edgeStatus, serverCallCount] = [200, 0];
+      const callServer = createCaller(2, async ({ url }) => {
+        const isFirstEdge = url.includes(":0/");
+        await sleep(url.includes(":1/") || (isFirstEdge && !edgeStatus) ? 1e6 : 10);
+        if (!isFirstEdge) serverCallCount++;
+        return isFirstEdge && edgeStatus === 429 ? BUSY_RESPONSE : { status: isFirstEdge ? edgeStatus : 200, body: [] };
+      });
+      await callServer();
+      [edgeStatus, serverCallCount] = [429, 0];
+      await Promise.allSettled(Array.from({ length: 30 }, (_, index) => sleep(1000 * index).then(() => callServer())));
+      assert.equal(serverCallCount, 0);
+      edgeStatus = lastStatus;
+      await sleep(1000);
+      await callServer();
+    }));
+}

@@ -14,6 +14,8 @@ const MAX_BUSY_WAIT_MS = 1500;
 const MAX_OVERLOAD_WAIT_MS = 4000;
 /** How often a waiting call looks for a refund, or for a connection that another call has opened. */
 const BUDGET_POLL_INTERVAL_MS = 50;
+/** How long a server waits before its edges are checked again. An edge whose retry time ends meanwhile comes first. */
+const EDGE_POLL_INTERVAL_MS = 500;
 /** How long a call goes on with the remaining nodes after most have refused it. */
 const REFUSAL_TIMEOUT_MS = 2000;
 /** How long after its last answer a connection is assumed to be open. `fetch` does not tell. */
@@ -26,6 +28,8 @@ export class NodeHealth {
   answeredAt = -Infinity;
   /** Unlike `answeredAt`, it includes every HTTP status. */
   respondedAt = -Infinity;
+  /** "busy" is a refusal with a retry time. */
+  lastOutcome: "answer" | "busy" | "error" = "error";
   /** Until then, the node is tried last. */
   suspendedUntil = 0;
   /** The number of unanswered reads and writes. */
@@ -68,6 +72,8 @@ interface HedgedPlan<T> extends CallPlan<T> {
 export interface ReplicaPlan {
   budget: DialBudget;
   isOverloaded: () => boolean;
+  /** Reports whether `target` is an unconnected server, and an edge has shown life to the call that began at `startedAt`. */
+  hasLiveEdge: (target: Endpoint, startedAt: number) => boolean;
   hasEdges: boolean;
   needsDial: (endpoint: Endpoint) => boolean;
   onOverload: (refusal: unknown) => void;
@@ -201,6 +207,7 @@ export class HedgedCall<T> {
     // A hedge adds to an overload even on an open connection.
     const hedgeAt = replicas?.isOverloaded() && this.#listTargets("running", "late").length > 0 ? this.#startedAt + SLOW_DIAL_DELAY_MS : 0;
     if (hedgeAt > now) return hedgeAt;
+    if (this.#targets[0]?.state !== "unstarted" && replicas?.hasLiveEdge(endpoint, this.#startedAt)) return now + EDGE_POLL_INTERVAL_MS;
     if (this.#targets[0]?.state === "unstarted" || !(replicas?.needsDial(endpoint) ?? !getHealth(endpoint).isConnected(now))) return 0;
     const budgetAt = replicas?.budget.getDialTime(this.#startedAt, this.#listTargets("running", "late").length > 0) ?? 0;
     const dialAt = Math.max(budgetAt, state === "unstarted" ? this.#firstDialAt : 0);

@@ -16,6 +16,8 @@ import { readBody, type Transport } from "./transport.js";
 const SUSPENSION_MS = 5000;
 /** Outlasts an election. An edge fails over by itself, so an earlier hedge would mostly add a handshake. */
 const EDGE_HEDGE_MARGIN_MS = 1000;
+/** For how long an edge that shows life keeps its client from dialing a server. It exceeds the longest pause for a retry time. */
+const EDGE_SILENCE_MS = 5000;
 const MAX_REFUSAL_BYTES = 1024;
 /** Fits TCP's initial window, so such an exchange takes one round trip. */
 const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
@@ -144,13 +146,14 @@ export class Nodes {
       };
       const { status, content } = await scope.wait(exchangeMessages()).catch((error: unknown) => {
         signal.throwIfAborted();
+        this.#getHealth(endpoint).lastOutcome = "error";
         throw new TallyrodError("unavailable", `${url}: ${describeError(error)}`);
       });
       const health = this.#getHealth(endpoint);
       const refusal = status === 200 ? undefined : new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
       health.respondedAt = performance.now();
-      if (!refusal || (status === OVERLOADED_STATUS && refusal.retryAfterMs > 0))
-        Object.assign(health, { answeredAt: health.respondedAt, suspendedUntil: 0 });
+      health.lastOutcome = status === OVERLOADED_STATUS && refusal?.retryAfterMs ? "busy" : refusal ? "error" : "answer";
+      if (health.lastOutcome !== "error") Object.assign(health, { answeredAt: health.respondedAt, suspendedUntil: 0 });
       if (refusal) throw refusal;
       return content;
     });
@@ -163,7 +166,14 @@ export class Nodes {
     { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls, beforeAttempt }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     const limiter = isWrite ? this.#writeLimiter : this.#readLimiter;
+    const isUsable = ({ url }: Endpoint) => url !== this.#rejectedUrl && !avoidedUrls?.includes(url) && !excludedUrls?.includes(url);
+    // The servers cannot take the connections of the edges' clients, least of all while they are the cause of the delay.
+    const findLiveEdge = (target: Endpoint, startedAt: number) =>
+      provider.edges.includes(target) || this.#getHealth(target).isConnected(performance.now())
+        ? undefined
+        : provider.edges.find((edge) => isUsable(edge) && this.#isLive(edge, startedAt));
     const replicas: ReplicaPlan = {
+      hasLiveEdge: (target, startedAt) => findLiveEdge(target, startedAt) !== undefined,
       budget: this.#budget,
       isOverloaded: () => this.#readLimiter.isOverloaded,
       hasEdges: provider.edges.length > 0,
@@ -173,8 +183,13 @@ export class Nodes {
     const results = await limiter.run(scope, () => {
       const servers = this.#orderServers(provider, avoidedUrls);
       const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
+      const candidates = included.length > 0 ? included : servers;
+      const first = getElement(candidates, 0);
       const call = {
-        endpoints: this.#admitFirstAttempt(included.length > 0 ? included : servers, replicas.hasEdges),
+        endpoints: this.#admitFirstAttempt(
+          [...new Set([findLiveEdge(first, performance.now()) ?? first, ...candidates])],
+          replicas.hasEdges,
+        ),
         route,
         request,
         beforeAttempt,
@@ -197,6 +212,14 @@ export class Nodes {
   /** Returns at least `neededCount` results. Suspended nodes are tried last. */
   callMany<T>(scope: Scope, call: NodeCall<T>): Promise<T[]> {
     return this.#runCall(scope, { ...call, endpoints: this.#moveSuspendedLast(call.endpoints) });
+  }
+
+  /** Reports whether `edge` has answered since `startedAt`, or is refusing with retry times. */
+  #isLive(edge: Endpoint, startedAt: number): boolean {
+    const { answeredAt, lastOutcome } = this.#getHealth(edge);
+    return (
+      performance.now() < answeredAt + EDGE_SILENCE_MS && (lastOutcome === "busy" || (lastOutcome === "answer" && answeredAt > startedAt))
+    );
   }
 
   #needsDial(endpoint: Endpoint): boolean {
