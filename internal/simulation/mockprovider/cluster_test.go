@@ -69,6 +69,8 @@ func startCluster(t *testing.T) *cluster { return startClusterWithScheme(t, "htt
 
 // startClusterWithScheme takes the URL scheme of the faulty aggregator.
 func startClusterWithScheme(t *testing.T, faultyScheme string) *cluster {
+	// A cluster needs most of a core. With less, its overdue reports are too old to count, and no epoch becomes unverified.
+	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, directory := &cluster{T: t, genesis: protocoltest.NewGenesis(1)}, t.TempDir()
 	if !*isFull {
