@@ -253,7 +253,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [An unconfirmed response made a saved write fail](bug-unconfirmed-conflict.md)
 - Bug: [A client accepted a key whose revocation it had read](bug-version-rollback.md)
 - Bug: [A withdrawn write can apply](bug-withdrawn-write-applies.md)
-- Bug: [Two kinds of write stayed pending without end](bug-writes-that-stayed-pending.md)
+- Bug: [Three kinds of write stayed pending without end](bug-writes-that-stayed-pending.md)
 - Bug: [A write starved beside a faster writer of its key](bug-write-starves-beside-faster-writer.md)
 - Bug: [On a full disk, a pending write was dropped and a failed one applied](bug-write-state-on-full-disk.md)
 - Bug: [Overlapping writes of one key blocked, withdrew or overwrote others](bug-writes-share-a-request.md)

@@ -1,6 +1,6 @@
-# Two kinds of write stayed pending without end
+# Three kinds of write stayed pending without end
 
-**Found by** an [independent, model-run test](final-check-0.4.md), whose checker expects an outcome for every write once the faults have ended. Neither bug lost data or gave a wrong answer.
+**Found by** an [independent, model-run test](final-check-0.4.md), whose checker expects an outcome for every write once the faults have ended. None of them lost data or gave a wrong answer.
 
 ## A replaced owner key
 
@@ -24,4 +24,12 @@
 
 **Cost.** If the write had applied more than 17 versions above a pruned one, the long search would have found its receipt.
 
-**Tests.** `internal/client/outbox/unresolved_test.go`. The TypeScript outbox replays their traces.
+## A deletion that the outbox never had
+
+**Symptom.** If a TypeScript deletion was forced before the outbox had signed it, `error.write` was `pending`, nothing ever changed that, and `waitForWrite` failed with `not_found`.
+
+**Fix.** That status is `superseded`, the state of an outcome that the client cannot learn. The Go SDK returns no state there.
+
+## Tests
+
+`internal/client/outbox/unresolved_test.go`, whose traces the TypeScript outbox replays, and `forced.test.ts`.

@@ -71,6 +71,19 @@ test("a deletion applies although the provider refuses all of its client's reque
   assert.deepEqual([item.version, decodeValue(item.value)], [version, "new"]);
 });
 
+test("a deletion that only the aggregators got is not reported as pending", async (context) => {
+  const transport = interceptRequests((request, forward) =>
+    devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward(),
+  );
+  const [writer, other] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
+  await other.put("demo/unsigned", "stolen");
+  const error: unknown = await writer.delete("demo/unsigned", { signal: AbortSignal.timeout(5000) }).catch((thrown: unknown) => thrown);
+  assert.ok(error instanceof DeletionForcedError);
+  assert.equal(error.write.state, "superseded");
+  await assert.rejects(writer.waitForWrite(error.write, "saved"), UnknownOutcomeError);
+  assert.equal((await other.get("demo/unsigned")).found, false);
+});
+
 test("a censored deletion stops confirmations, and a later put waits for it", async (context) => {
   const writer = await openTestClient(context, devnet, { confirmation: "require" });
   await writer.put("demo/censored", "stolen");

@@ -83,10 +83,11 @@ export class DeletionForcer {
       await this.#offerDeletion(scope, enforcement, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
       const { write } = enforcement.progress;
       if (!enforcement.sentVersion || !write) throw error;
+      // The outbox lacks a deletion that it never signed, so it neither resends that nor learns its outcome.
       const status: WriteStatus =
         error instanceof UnknownOutcomeError
           ? error.write
-          : { key, version: write.version, state: "pending", valueHash: ZERO_HASH, operationId, receipt: undefined, confirmed: false };
+          : { key, version: write.version, state: "superseded", valueHash: ZERO_HASH, operationId, receipt: undefined, confirmed: false };
       const cause = error instanceof UnknownOutcomeError ? error.cause : error;
       throw isAcknowledged() ? new DeletionForcedError(status, cause) : new UnknownOutcomeError(status, cause);
     } finally {
