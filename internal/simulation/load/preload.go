@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// preloadWorkers batches of protocol.MaxRequestWrites are in flight at once in all shards,
-	// or minPreloadWorkers in each. Servers refuse what exceeds about 20,000 writes.
-	preloadWorkers    = 64
-	minPreloadWorkers = 8
-	preloadTimeout    = time.Minute
+	// A shard has up to preloadWorkers batches in flight, and all shards together about
+	// totalPreloadWorkers, because the servers refuse what exceeds about 20,000 writes.
+	preloadWorkers      = 64
+	totalPreloadWorkers = 160
+	preloadTimeout      = time.Minute
 	// The calls of connectionSpan get a connection before the load, from connectionReadCount reads on each.
 	connectionSpan          = 90 * time.Millisecond
 	connectionReadCount     = 32
@@ -41,7 +41,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 	var writtenCount atomic.Int64
 	stopProgress := startProgress(func() { g.printProgress("preload: %d of %d keys", writtenCount.Load(), keyCount) })
 	defer stopProgress()
-	err := runEach(ctx, len(batches), max(minPreloadWorkers, preloadWorkers/g.config.Shard.Count), func(ctx context.Context, index int) error {
+	err := runEach(ctx, len(batches), min(preloadWorkers, max(1, totalPreloadWorkers/g.config.Shard.Count)), func(ctx context.Context, index int) error {
 		defer writtenCount.Add(int64(batches[index].keyCount))
 		return g.preloadBatch(ctx, batches[index])
 	})
