@@ -7,7 +7,6 @@
 package recovery
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -36,6 +35,9 @@ const (
 	RefusalSplit     = "the log is split: too many aggregators of group 0 hold another branch for this one to be confirmed; " + migrationAdvice
 	RefusalPruned    = "the aggregators have pruned entries that this log lacks; start the voters from newer disks, or " + migrationAdvice
 )
+
+// refusalBehind names no size, because a replica logs each change of its refusal.
+const refusalBehind = "the log is behind a checkpoint that this server has signed, and is catching up; only if no replica or aggregator has that checkpoint, " + migrationAdvice
 
 // Log is the replica's stored log. It may grow during a call to the core.
 type Log interface {
@@ -145,7 +147,7 @@ func (c *Core) TakeEffects() Effects {
 // FindRefusal returns why the replica must not serve a log of size entries, or "".
 func (c *Core) FindRefusal(size uint64) string {
 	if size < c.status.RequiredSize && c.status.Refusal != RefusalSplit && c.status.Refusal != RefusalPruned {
-		return fmt.Sprintf("the log is behind a checkpoint of size %d that this server has signed; if no replica or aggregator has it, %s", c.status.RequiredSize, migrationAdvice)
+		return refusalBehind
 	}
 	return c.status.Refusal
 }
