@@ -97,6 +97,9 @@ func (l *LogState) decide(deadlineBlocks uint64) *protocol.Verdict {
 	if l.ConvictionCount > 0 {
 		return &protocol.Verdict{Epoch: epoch, Outcome: protocol.Convicted, ConvictionIndex: l.FirstConvictionIndex}
 	}
+	if l.isAuditedEmpty(epoch) {
+		return &protocol.Verdict{Epoch: epoch, Outcome: protocol.Consistent, Audited: EmptyHead}
+	}
 	groups := l.ConfigurationAt(epoch).AggregatorGroups
 	audited := l.LatestCommitment().TreeHead
 	for _, group := range groups {
@@ -162,7 +165,8 @@ func (l *LogState) retireEpoch(verdict *protocol.Verdict) {
 	l.Progress.ConsistentSize = max(l.Progress.ConsistentSize, min(verdict.Audited.Size, l.Progress.Saved.Size))
 	l.RequiredSize = l.GetRequiredSize(epoch)
 	l.NextEpoch++
-	if verdict.Outcome == protocol.Consistent && (!l.HasRulesVersion(3) || l.findHeldHead(l.Configurations[0].AggregatorGroups[0]).Size >= l.Progress.Saved.Size) {
+	// An ok report on EmptyHead does not show that its sender has the initial state.
+	if verdict.Outcome == protocol.Consistent && verdict.Audited.Size > 0 && (!l.HasRulesVersion(3) || l.findHeldHead(l.Configurations[0].AggregatorGroups[0]).Size >= l.Progress.Saved.Size) {
 		l.Predecessor = nil
 	}
 	l.Slots = slices.DeleteFunc(l.Slots, func(slot Slot) bool { return slot.Epoch == epoch })

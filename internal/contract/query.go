@@ -188,7 +188,8 @@ type Delay struct {
 // GetDelay returns what an undecided epoch waits for. Before the end of its window, every bundle is missing.
 func (l *LogState) GetDelay(epoch uint64) Delay {
 	delay := Delay{Epoch: epoch, Closed: epoch < l.OpenEpoch}
-	if delay.Closed {
+	isEmpty := l.IsRetiredEmpty()
+	if delay.Closed && !isEmpty {
 		delay.Server = l.findOverdueReason(epoch)
 	}
 	requiredSize := l.GetRequiredSize(epoch)
@@ -196,7 +197,7 @@ func (l *LogState) GetDelay(epoch uint64) Delay {
 		switch slot := l.GetSlot(member.PublicKey, epoch); {
 		case !delay.Closed && slot.Bundle == nil:
 			delay.MissingBundles = append(delay.MissingBundles, member)
-		case delay.Closed && delay.Server == 0 && slot.OK.Size < requiredSize:
+		case delay.Closed && delay.Server == 0 && slot.OK.Size < requiredSize && (!isEmpty || slot.OK != EmptyHead):
 			delay.MissingReports = append(delay.MissingReports, member)
 		}
 	}

@@ -46,6 +46,10 @@ func (a audit) applyOK(sender protocol.PublicKey, report *protocol.OKReport, rai
 	if err := a.checkReportEpoch(sender, report.Epoch); err != nil {
 		return err
 	}
+	if report.Commitment == EmptyHead && a.IsRetiredEmpty() && a.GetSlot(sender, report.Epoch).OK != EmptyHead {
+		a.editSlot(sender, report.Epoch).OK = EmptyHead
+		return nil
+	}
 	if reported := a.GetSlot(sender, report.Epoch).OK.Size; report.Commitment.Size <= reported {
 		return fmt.Errorf("sender already reported ok on size %d for epoch %d", reported, report.Epoch)
 	}

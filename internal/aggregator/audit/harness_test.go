@@ -62,6 +62,13 @@ type cluster struct {
 
 // newCluster bounds the views, receipts and evidence in memory by limit, or by the defaults if it is 0.
 func newCluster(t *testing.T, limit int) *cluster {
+	c := newIdleCluster(t, limit)
+	c.runBlocks(2)
+	return c
+}
+
+// newIdleCluster is newCluster before the first block.
+func newIdleCluster(t *testing.T, limit int) *cluster {
 	t.Parallel()
 	genesis, cache := protocoltest.NewGenesis(1), protocol.NewSignatureCache(1024)
 	c := &cluster{T: t, genesis: genesis, contract: contract.New(genesis, cache), server: protocoltest.NewLog()}
@@ -73,7 +80,6 @@ func newCluster(t *testing.T, limit int) *cluster {
 		c.addMember()
 	}
 	c.mempool = append(c.mempool, protocoltest.SignUpgrade(genesis, contract.LatestRulesVersion))
-	c.runBlocks(2)
 	return c
 }
 

@@ -24,6 +24,8 @@ func (c *Core) findOmission() omission {
 	// The server has released what an honest aggregator holds, however slowly this node gets it.
 	providedSize := max(c.findCommitmentWithin(c.getProvidedSize()).Size, c.tip.GetAvailableSize())
 	switch {
+	case c.isRetiredEmpty():
+		return omission{}
 	case !c.tip.HasCommitmentFor(epoch):
 		return omission{reason: protocol.ReasonCommitmentMissing, unaccounted: unknown}
 	case unknown != nil && unknown.Size > latest.Size:

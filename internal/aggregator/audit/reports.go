@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/poster"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -49,6 +50,8 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize &&
 			c.canReportOK(epoch) && !c.omitsCosignedHead(epoch, held.Size) {
 			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: held}, OmitsValues: omitsValues}})
+		} else if c.isRetiredEmpty() && c.tip.GetSlot(c.self, epoch).OK != contract.EmptyHead && c.canReportOK(epoch) {
+			missing = append(missing, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: contract.EmptyHead}}})
 		}
 	}
 	omitted := c.findOmission()

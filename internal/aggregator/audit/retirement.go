@@ -64,6 +64,11 @@ func (c *Core) ListUnconfirmedDeletions() (deletions []protocol.PendingDeletion)
 	return deletions
 }
 
+// isRetiredEmpty reports whether the log is retired, and neither the ledger nor this node knows of anything that a commitment must cover.
+func (c *Core) isRetiredEmpty() bool {
+	return c.tip.IsRetiredEmpty() && c.log.Checkpoint.Size == 0 && c.confirmations.getConfirmedSize() == 0 && len(c.views) == 0 && len(c.segments) == 0
+}
+
 // requestLastConfirmation asks the servers of a retired log for the cosignatures that the peers do not show. It does so at once, because the servers may stop.
 func (c *Core) requestLastConfirmation() {
 	if c.suspension.isRetired && c.tip != nil && !c.isConvicted() && c.nowMillis >= c.relay.nextConfirmationMillis &&

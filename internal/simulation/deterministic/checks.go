@@ -84,7 +84,7 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 			w.failf(NoFalseConviction, "epoch %d is convicted without evidence", epoch)
 		}
 	case protocol.Consistent:
-		if !w.isValidPrefix(verdict.Audited, verdict.Audited) {
+		if !w.isValidPrefix(verdict.Audited, verdict.Audited) && (verdict.Audited != contract.EmptyHead || !verdict.block.getLog().Retired) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
 		}
 		// A branch without the final registration can never become final.
