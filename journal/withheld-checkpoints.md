@@ -48,3 +48,12 @@ Two further limits are inherent, because a faulty member can imitate an honest o
 - After a retirement, a head with f+1 visible cosignatures may or may not be confirmed. The verdict may omit it; the migration takes it from the last heads.
 
 The due sizes were only in memory, so a restart also opened the gap. The stored log now counts as cosigned, and stored cosignatures as due, in every undecided epoch.
+
+## A member that leaves the other branch
+
+An independent, model-run test found an epoch without any verdict. Members 0 and 1 cosign a head that the provider never commits to, member 2 cosigns a longer branch, and member 3 is silent.
+The provider then commits to a shorter prefix of the first branch, and member 2 replaces its log. It cosigns nothing before a commitment reaches the size of its old branch, so the head never becomes due.
+Its summaries no longer have the other proposal, so its peers stopped reporting `overdue`, and it had no reason to join them.
+
+A member now keeps a peer's proposal until its log contains it or a commitment reaches its size. A member with a replaced branch beyond the latest commitment joins f+1 `overdue` reports.
+The proposal is only in memory, so a restart of member 0 or 1 brings the wait back. That needs the proposal stored with the retained head, and is a known issue. The epoch is never `consistent` in either case.

@@ -55,20 +55,18 @@ type peerProposals map[protocol.PublicKey]peerProposal
 
 type peerProposal struct {
 	protocol.TreeHead
-	// missingMillis is the time since which the log has lacked this peer's proposals.
+	// missingMillis is the time since which the log has lacked it.
 	missingMillis uint64
 }
 
-// recordPeerProposal takes an unverified proposal. It keeps an earlier one until the log reaches it, because every newer one may be beyond the log too.
+// recordPeerProposal takes an unverified proposal. It keeps an earlier one until the log contains it or a commitment reaches its size,
+// because every newer one may be beyond the log too, and because a peer that has left that branch cannot cosign this one before then.
 func (c *Core) recordPeerProposal(peer protocol.PublicKey, proposal protocol.Proposal) {
-	added := peerProposal{proposal.Head, c.nowMillis}
-	if known, found := c.peerProposals[peer]; found && !c.containsHead(known.TreeHead) {
-		if added.missingMillis = known.missingMillis; known.TreeHead == added.TreeHead || (known.Size > c.log.Size && known.Size <= added.Size) {
-			return
-		}
+	isOpen := func(head protocol.TreeHead) bool {
+		return c.tip != nil && head.Size > c.tip.LatestCommitment().Size && !c.containsHead(head)
 	}
-	if delete(c.peerProposals, peer); !c.containsHead(added.TreeHead) && c.config.Identity.VerifyProposal(proposal) == nil {
-		c.peerProposals[peer] = added
+	if !isOpen(c.peerProposals[peer].TreeHead) && isOpen(proposal.Head) && c.config.Identity.VerifyProposal(proposal) == nil {
+		c.peerProposals[peer] = peerProposal{proposal.Head, c.nowMillis}
 	}
 }
 

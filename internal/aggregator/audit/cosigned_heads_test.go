@@ -1,9 +1,11 @@
 package audit_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -73,4 +75,46 @@ func TestCosignatureOnAnotherProposedBranchMakesAnOmittedHeadOverdue(t *testing.
 
 func (c *cluster) signProposal(head protocol.TreeHead) protocol.Proposal {
 	return c.identity.SignProposal(head, protocoltest.NewKey("server"))
+}
+
+// replaceOtherBranch lets members 0 and 1 cosign a head that silent member 3 may have confirmed.
+// A commitment then moves member 2 from a longer branch to theirs, which it cannot cosign.
+func replaceOtherBranch(t *testing.T) *cluster {
+	c := newCluster(t, 0)
+	committed, side, moved := c.server.Fork(), forkPadded(c.server, 10), c.members[2]
+	writeKey(committed, "key", "committed")
+	omitted := forkPadded(committed, 3)
+	c.members[3].core = nil
+	proposeLog(omitted, c.members[:2]...)
+	proposeLog(side, moved)
+	moved.log.status.Proposal = c.signProposal(side.Checkpoint().TreeHead)
+	for _, m := range c.members[:3] {
+		m.core.Cosign()
+	}
+	c.runBlocks(2)
+	moved.core.RetainLog()
+	c.server, moved.log.status.Size = committed, 0
+	moved.log.replayFrom(committed)
+	proposeLog(omitted, moved)
+	moved.log.status.Proposal = c.signProposal(omitted.Checkpoint().TreeHead)
+	return c
+}
+
+func TestOmittedHeadIsOverdueAfterTheOtherBranchIsReplaced(t *testing.T) {
+	c := replaceOtherBranch(t)
+	c.finishEpoch(1)
+	c.requireOutcomes("unverified:commitment_missing", "unverified:commitment_missing")
+}
+
+func TestOmittedHeadIsOverdueAfterAReplacedBranchAndARestart(t *testing.T) {
+	c := replaceOtherBranch(t)
+	c.startMember(c.members[0])
+	c.finishEpoch(3)
+	var err error
+	if verdicts, _ := c.listFinalRecords(); len(verdicts) == 0 {
+		err = errors.New("epoch 0 has no verdict")
+	} else if verdicts[0].Outcome != protocol.Unverified {
+		t.Fatalf("epoch 0 is %s; expected unverified", verdicts[0].Outcome)
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -48,7 +48,8 @@ func (c *Core) findOmission() omission {
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	}
 	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.
-	if c.confirmations.isLogBehind(c.nowMillis) && c.isOverdueAtPeer(epoch) {
+	// The same holds once this node has replaced its own branch, until a commitment reaches that branch's size.
+	if (c.confirmations.isLogBehind(c.nowMillis) || (c.suspension.retained.Size > latest.Size && c.lacksRetainedHead())) && c.isOverdueAtPeer(epoch) {
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	}
 	if later := c.findLaterOmission(providedSize); later.reason != 0 {
