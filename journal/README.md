@@ -394,6 +394,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [After a migration, a replaced value was called unchanged](bug-unchanged-after-migration.md)
 - Bug: [If a successor's servers never started, its aggregators provided nothing](bug-unstarted-successor.md)
 - Bug: [A migration could lose a confirmed write after disk losses](bug-wiped-members-give-last-heads.md)
+- Bug: [A log that was retired while empty stayed `unverified`](bug-log-retired-while-empty.md)
 
 ## Import, export, mirrors and the gateway
 
