@@ -88,7 +88,7 @@ func (l confirmedLog) fetchChanges(ctx context.Context, node *routing.Node, end 
 			return page, err
 		}
 		if write := entry.Write; write != nil && strings.HasPrefix(write.Key, prefix) && !protocol.IsReservedKey(write.Key) {
-			page.changes = append(page.changes, newLoggedWrite(end.Size, &entry))
+			page.changes = append(page.changes, NewLoggedWrite(end.Size, &entry))
 		}
 		end.Append(protocol.HashLeaf(encoded))
 	}

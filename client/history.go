@@ -32,10 +32,11 @@ type LoggedWrite struct {
 	// Index is the position in the log.
 	Index uint64 `json:"index"`
 	// ServerTime is by the provider's clock, which nobody checks.
-	ServerTime time.Time `json:"server_time"`
+	ServerTime time.Time `json:"server_time,omitzero"`
 }
 
-func newLoggedWrite(index uint64, entry *protocol.Entry) LoggedWrite {
+// NewLoggedWrite describes entry, which has a write and is at index. It verifies nothing.
+func NewLoggedWrite(index uint64, entry *protocol.Entry) LoggedWrite {
 	write := entry.Write
 	return LoggedWrite{
 		Key: write.Key, Version: write.Version, Deleted: write.Tombstone, ValueHash: write.ValueHash, Signer: write.Signer,
@@ -93,7 +94,7 @@ func (c *Client) VisitHistory(ctx context.Context, key string, visit func(Logged
 			if next = holder.Entry.Write.Version - 1; holder.Entry.Write.IsForced {
 				next = holder.Entry.Write.ReplacedVersion
 			}
-			err = visit(newLoggedWrite(holder.Index, &holder.Entry))
+			err = visit(NewLoggedWrite(holder.Index, &holder.Entry))
 		}
 	}
 	return err

@@ -88,11 +88,7 @@ func runExport(command *cobra.Command, configPath, mirrorPath, outputPath string
 		})
 		return manifest, err
 	}
-	descriptor, err := mirror.ReadDescriptor(mirrorPath)
-	if err != nil {
-		return nil, markUsageError(err)
-	}
-	source, err := mirror.Open(mirror.Options{Path: mirrorPath}, descriptor)
+	source, err := openStoppedMirror(mirrorPath)
 	if err != nil {
 		return nil, err
 	}

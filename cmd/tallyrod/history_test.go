@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -137,4 +138,61 @@ func TestChangesNeedAConfirmedHeadUnderEveryOption(t *testing.T) {
 	if err := reader.VisitChanges(ctx, *cursor, "demo/", nil); !errors.Is(err, client.ErrUnavailable) {
 		t.Errorf("an outage of the provider gave error %v; expected %v", err, client.ErrUnavailable)
 	}
+}
+
+func TestMirrorAnswersBeyondTheRetentionAndAMigration(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	const mirrorArguments, historyArguments = "mirror --json --retained-entries 1", "history demo/key --json --mirror-directory "
+	c := startOwnerCluster(t, 5*time.Second)
+	mirrorProcess, reader := c.startProcess(mirrorArguments), c.openClient("client.yaml", client.Options{})
+	waitForMirror(mirrorProcess, 0, 0)
+	values := []string{"first", "stolen", "restored", "before the migration", "after the migration"}
+	for _, value := range values[:3] {
+		c.runWithCode(0, value, "put demo/key")
+	}
+	expectedLines := strings.Split(strings.TrimSpace(c.runCommand("history demo/key --json")), "\n")
+	c.fillLog("demo/")
+	c.waitUntilWritePruned(deployment.RoleServer, "demo/key", 3)
+	c.waitUntilWritePruned(deployment.RoleAggregator, "demo/key", 3)
+	_, message := c.runWithCode(exitFailure, "", historyArguments+"tallyrod-mirror")
+	c.expectContains(message, "in use by a running 'tallyrod mirror'")
+	mirrorProcess.stopWith(syscall.SIGKILL)
+
+	c.runWithCode(0, values[3], "put demo/key")
+	c.describeSuccessor()
+	c.startSuccessor("")
+	mirrorProcess = c.startProcess(mirrorArguments)
+	lateProcess := c.startProcess("mirror --json --mirror-directory late")
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte(values[4])})
+	size := c.readItem(reader, "demo/key").Head.Size
+	c.waitUntilConsistent(reader, 1)
+	c.expectContains(c.runCommand("history demo/key"), "cut off at version 4")
+	for _, process := range []*backgroundProcess{mirrorProcess, lateProcess} {
+		for status := new(mirror.Status); status.Generation != 1 || status.AuditedSize < size; {
+			process.readResult(status)
+		}
+		process.stopWith(syscall.SIGTERM)
+	}
+	c.cluster.Stop()
+
+	lines := strings.Split(strings.TrimSpace(c.runCommand(historyArguments+"tallyrod-mirror")), "\n")
+	for position, line := range lines {
+		var write struct {
+			client.LoggedWrite
+			Generation uint64
+		}
+		c.expectNoError(json.Unmarshal([]byte(line), &write))
+		if version := len(values) - position; len(lines) != len(values) || write.Version != uint64(version) || write.ValueHash != protocol.HashBytes([]byte(values[version-1])) ||
+			write.ServerTime.IsZero() || (write.Generation == 1) != (position == 0) {
+			t.Fatalf("line %d is wrong in %q", position, lines)
+		}
+		if position >= 2 {
+			var expected client.LoggedWrite
+			if c.expectNoError(json.Unmarshal([]byte(expectedLines[position-2]), &expected)); write.LoggedWrite != expected {
+				t.Errorf("the mirror has %+v; the nodes had %+v", write.LoggedWrite, expected)
+			}
+		}
+	}
+	c.expectContains(c.runCommand(historyArguments+"late"), `"cut_off":true,"first_missing_version":1,`)
 }

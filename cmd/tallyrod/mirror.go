@@ -23,7 +23,7 @@ func newMirrorCommand() *cobra.Command {
 		Use:   "mirror",
 		Short: "Keep the owner's own verified copy of the directory",
 		Long: `Follow the directory's log, with its values, until interrupted. The copy has the state
-at the last consistent verdict and every later entry. It outlives the provider and the
+at the last consistent verdict and every later entry, and the history of every key. It outlives the provider and the
 aggregators, and shortens 'tallyrod migrate'. It needs no key, and prints one line after each verdict.`,
 		Example: "  tallyrod mirror --mirror-directory /var/lib/tallyrod-mirror",
 		Args:    cobra.NoArgs,
@@ -75,6 +75,7 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 	set.StringVar(&options.Path, mirrorDirectoryFlagName, "tallyrod-mirror", "`directory` of the mirror")
 	set.Uint64Var(&options.RetainedEntries, "retained-entries", mirror.DefaultRetainedEntries, "audited entries to keep, with their superseded values")
 	set.Int64Var(&options.MaxPendingBytes, "max-pending-bytes", mirror.DefaultMaxPendingBytes, "bound on the entries and values that no consistent verdict covers")
+	set.BoolVar(&options.OmitsHistory, "without-history", false, "keep no entries for 'tallyrod history', so that the mirror does not grow with each write")
 	command.PreRunE = func(_ *cobra.Command, _ []string) error {
 		if options.RetainedEntries == 0 || options.MaxPendingBytes <= 0 {
 			return newUsageError("--retained-entries is %d and --max-pending-bytes is %d; expected positive numbers", options.RetainedEntries, options.MaxPendingBytes)
@@ -83,4 +84,13 @@ func addMirrorFlags(command *cobra.Command) *mirror.Options {
 		return nil
 	}
 	return options
+}
+
+// openStoppedMirror needs no network.
+func openStoppedMirror(path string) (*mirror.Mirror, error) {
+	descriptor, err := mirror.ReadDescriptor(path)
+	if err != nil {
+		return nil, markUsageError(err)
+	}
+	return mirror.Open(mirror.Options{Path: path}, descriptor)
 }

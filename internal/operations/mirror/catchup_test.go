@@ -37,6 +37,7 @@ func TestCatchUpFetchesUnsavedEntriesFromASlowServer(t *testing.T) {
 	}
 	for _, limitsUnsaved := range []bool{false, true} {
 		m := openMirror(t, Options{Path: t.TempDir()})
+		expectNoError(t, m.openArchive()) // Its goroutines must start outside the synctest bubble.
 		expectNoError(t, fetchLog(m, saved))
 		synctest.Test(t, func(t *testing.T) {
 			expectNoError(t, m.CatchUp(t.Context(), remote, state, log.Size(), limitsUnsaved))

@@ -168,8 +168,8 @@ func (m *Mirror) applyAudited(ctx context.Context, remote *Remote, log *contract
 		return err
 	}
 	size := min(m.savedSize, log.Progress.ConsistentSize)
-	if size <= m.Store.Size() {
-		return nil
+	if err := m.archiveAudited(size); err != nil || size <= m.Store.Size() {
+		return err
 	}
 	err := m.pending.visitRange(m.Store.Size(), size, func(page *follow.Page) error {
 		if m.logCopy == m.recovery {

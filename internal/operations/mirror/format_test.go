@@ -12,7 +12,7 @@ import (
 func TestFormatsMatchTheirFixture(t *testing.T) {
 	formattest.CompareWithFixture(t, map[string]any{
 		"ledger.json": formattest.NewSample[ledgerFile](), "current.json": formattest.NewSample[currentFile](), "page": formattest.NewSample[storedPage](),
-		"target.json": formattest.NewSample[targetFile](),
+		"target.json": formattest.NewSample[targetFile](), "archived log": formattest.NewSample[archivedLog](),
 	})
 	formattest.RequireLeadingVersion(t, new(storedPage))
 	path := t.TempDir()

@@ -3,6 +3,7 @@
 // A [Mirror] has two parts. Its store is the state at the last consistent verdict,
 // replayed entry by entry. Its pending pages are every later entry that a server
 // has signed, fetched at once from a server or an aggregator.
+// Its archive keeps the entries of all logs for [Mirror.ReadHistory].
 package mirror
 
 import (
@@ -31,9 +32,10 @@ const (
 
 const (
 	// currentFileName names the latest log whose records the mirror has.
-	currentFileName    = "current.json"
-	generationPrefix   = "generation-"
-	storeDirectoryName = "audited"
+	currentFileName      = "current.json"
+	generationPrefix     = "generation-"
+	storeDirectoryName   = "audited"
+	pendingDirectoryName = "pending"
 	// storeCacheBytes is small because a mirror answers no reads.
 	storeCacheBytes = 1 << 20
 )
@@ -49,6 +51,9 @@ type Options struct {
 	// TrustsProvider lets LoadRecords take a state that no aggregator has verified. It is off by default because the provider
 	// could then undo saved writes; turn it on if every aggregator is lost (journal/bug-listing-beyond-saved-head.md).
 	TrustsProvider bool
+	// OmitsHistory archives no entries. It is off by default because no other copy outlasts the retention; turn it on
+	// if the disk cannot grow with each write (journal/history-and-watch.md).
+	OmitsHistory bool
 	// Monitor, if set, receives the status of Run.
 	Monitor *Monitor
 }
@@ -59,8 +64,9 @@ type Mirror struct {
 	// logCopy is primary, unless a migration has replaced it with recovery.
 	*logCopy
 	primary, recovery *logCopy
-	// fetchedValues has those of AddValues. It and recovery are nil until they are needed.
+	// fetchedValues has those of AddValues. It, archive and recovery are nil until they are needed.
 	fetchedValues *kvstore.Store
+	archive       *archive
 
 	options Options
 	// mutex guards logCopy, except for its Store, while the mirror follows the log.
@@ -90,7 +96,7 @@ func openCopy(path string, options directory.Options) (_ *logCopy, err error) {
 
 // openPending follows each replacement of the store's content.
 func (c *logCopy) openPending() error {
-	pending, err := openPendingLog(filepath.Join(c.path, "pending"), c.Store.GetStatus().Head)
+	pending, err := openPendingLog(filepath.Join(c.path, pendingDirectoryName), c.Store.GetStatus().Head)
 	if err != nil {
 		return err
 	}
@@ -167,7 +173,10 @@ func (m *Mirror) Close() (err error) {
 	if m.fetchedValues != nil {
 		err = errors.Join(err, m.fetchedValues.Close())
 	}
-	m.recovery, m.fetchedValues = nil, nil
+	if m.archive != nil {
+		err = errors.Join(err, m.archive.store.Close())
+	}
+	m.recovery, m.fetchedValues, m.archive = nil, nil, nil
 	return errors.Join(err, m.primary.Store.Close())
 }
 

@@ -76,6 +76,9 @@ func (p *Page) Slice(start, end uint64) (*Page, error) {
 	return NewProposedPage(start, response)
 }
 
+// ReadNode is a protocol.NodeReader for the nodes that follow from the proof and the entries.
+func (p *Page) ReadNode(node protocol.NodeID) (protocol.Hash, error) { return p.nodes.ReadNode(node) }
+
 // CountValidValues returns how many leading entries have the value that their write signs.
 func (p *Page) CountValidValues() int {
 	if len(p.Values) != len(p.Entries) {
