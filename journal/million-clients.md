@@ -12,3 +12,4 @@ At half of that load the machine showed what each role costs, but it cannot sepa
 The quarter needs about 190 cores: 112 for clients at 500 µs per operation with a third to spare, 32 for edges, 24 for servers, 16 for aggregators and 4 for validators.
 
 A first quarter run left a third question: were its slow convictions caused by seven validators on one machine and a cheat's process that also carried load? The repeat separates both.
+The million collapsed before its first fault, so a fourth: does the quarter pass with five voters, now that an edge's clients no longer dial the servers?
