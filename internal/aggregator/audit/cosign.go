@@ -51,6 +51,9 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue || suspension.isCausedByWrites(); suspension != "" {
 		return nil, suspension
 	}
+	if state.latest == nil {
+		c.adoptMinReadSize()
+	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
 		c.cosignedHeads[c.header.epoch] = head
 		state.latest = new(state.membership.CosignWithMinReadSize(head, c.forced.minReadSize, state.membership.Member, c.config.Key))

@@ -58,6 +58,8 @@ type forcedDeletions struct {
 	valid []protocol.Write
 	// minReadSize is 0, or a size at which the log had made the latest due deletion invalid. A smaller view may lack that deletion.
 	minReadSize uint64
+	// peerMinReadSize is the largest that a peer has claimed since the start.
+	peerMinReadSize uint64
 	// checkedLog is the log at the last check.
 	checkedLog                                     LogStatus
 	growthMillis, nextCheckMillis, nextProbeMillis uint64
@@ -206,6 +208,23 @@ func (c *Core) adoptDeletions(peer protocol.PublicKey, summary *Summary) {
 	}
 }
 
+// adoptMinReadSize precedes the first cosignature, because a lost disk or a replaced member may have had a larger size.
+// The log then contains the heads of the peers that this node recovers from, so it bounds their honest claims.
+func (c *Core) adoptMinReadSize() {
+	size := min(c.forced.peerMinReadSize, c.log.Size)
+	if size <= c.forced.minReadSize {
+		return
+	}
+	if log, err := c.config.Log.GetActiveLog(); c.checkLogError(err) && log.HasFormat2() {
+		c.setMinReadSize(size)
+	}
+}
+
+func (c *Core) setMinReadSize(size uint64) {
+	c.forced.minReadSize = size
+	c.putValue(string(kindMinReadSize), &c.forced)
+}
+
 // updateDeletions follows the log.
 func (c *Core) updateDeletions() {
 	forced := &c.forced
@@ -248,8 +267,7 @@ func (c *Core) checkDeletions() {
 		} else if held.invalidHead.Size == 0 && c.log.Size >= held.minSize {
 			held.invalidHead = c.getLastHead() // The log may have grown since c.log.
 			if c.nowMillis >= held.dueMillis {
-				forced.minReadSize = held.invalidHead.Size
-				c.putValue(string(kindMinReadSize), forced)
+				c.setMinReadSize(held.invalidHead.Size)
 			}
 		}
 	}

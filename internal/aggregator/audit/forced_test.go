@@ -1,6 +1,8 @@
 package audit_test
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +12,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/client/enforcement"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -268,4 +271,69 @@ func TestMemberStatesTheSizeFromWhichADeletionWasWithheld(t *testing.T) {
 	if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize < cosignedSize || held[0].WithheldSize >= laterSize {
 		t.Errorf("deletions are %+v; expected one with a size from %d to below %d", held, cosignedSize, laterSize)
 	}
+}
+
+func TestMemberWithAnEmptyDiskRecoversTheMinReadSize(t *testing.T) {
+	c := newFormat2Cluster(t)
+	deletion := c.signForcedDeletion("p0", "p0/key", 1000)
+	for _, m := range c.members {
+		c.forceDeletion(m, deletion)
+	}
+	c.runCosignedBlocks(30, true)
+	read := c.server.AppendTick(protocol.Hash{1})
+	c.applyForcedDeletion(*deletion)
+	c.runCosignedBlocks(4, true)
+	for index, m := range c.members {
+		m.disk, m.log = map[string][]byte{}, new(memoryLog)
+		for range 2 { // The second start has the disk of the first.
+			c.startMember(m)
+			c.runCosignedBlocks(4, true)
+			if cosignature, suspension := m.core.Cosign(); cosignature == nil || cosignature.MinReadSize <= read.Size {
+				t.Fatalf("member %d has cosignature %+v and suspension %q; expected one that excludes the read of size %d", index, cosignature, suspension, read.Size)
+			}
+		}
+	}
+}
+
+// claimMinReadSize restarts member 0 while a peer claims the largest size. It returns the first and the last cosignature of that member.
+func (c *cluster) claimMinReadSize() (first, last *protocol.Cosignature) {
+	m := c.members[0]
+	c.runCosignedBlocks(2, true)
+	c.startMember(m)
+	for range 10 {
+		m.core.ReceiveSummary(c.members[1].key.Public(), &audit.Summary{MinReadSize: protocol.MaxTreeSize})
+		c.runCosignedBlocks(1, true)
+		last, _ = m.core.Cosign()
+		first = cmp.Or(first, last)
+	}
+	return first, last
+}
+
+func TestPeerCannotRaiseTheMinReadSizeBeyondTheLogAtTheStart(t *testing.T) {
+	if first, last := newFormat2Cluster(t).claimMinReadSize(); last == nil || last.MinReadSize > first.Head.Size {
+		t.Errorf("the cosignatures are %+v and later %+v; expected no MinReadSize above the first head", first, last)
+	}
+}
+
+// A client of an earlier release cannot decode a confirmation with a MinReadSize.
+func TestMemberOfEntryFormat1HoldsNoMinReadSize(t *testing.T) {
+	if _, last := newCluster(t, 0).claimMinReadSize(); last == nil || last.MinReadSize != 0 {
+		t.Errorf("cosignature is %+v; expected one without a MinReadSize", last)
+	}
+}
+
+// The provider holds two puts that no member has seen, such as those of a client that did not wait for confirmations.
+func TestForcedCopyReplacesTwoUnchainedPutsThatTheProviderHasKept(t *testing.T) {
+	c := newFormat2Cluster(t)
+	forced, _ := c.signBothForms()
+	for _, m := range c.members {
+		c.forceDeletion(m, forced)
+	}
+	c.appendChain(1)
+	c.appendChain(1)
+	var err error
+	if len(c.members[0].core.ListForcedDeletions()) == 0 {
+		err = errors.New("the members have dropped an acknowledged deletion that has applied in neither form")
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -52,6 +52,8 @@ type Summary struct {
 	Evidence []ViewEvidence
 	// Deletions are the forced ones that the sender's log lacks.
 	Deletions []protocol.Write
+	// MinReadSize is that of the sender's next cosignature.
+	MinReadSize uint64
 }
 
 // Code implements wire.Message.
@@ -72,6 +74,7 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.Optional(c, &s.Cosignature)
 	wire.List(c, &s.Evidence, 1)
 	api.CodeDeletions(c, &s.Deletions)
+	c.Uint(&s.MinReadSize)
 }
 
 // peerAnswer describes a peer's latest complete summary.
@@ -110,7 +113,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, PolicySequence: c.policy.getSequence(), LastHead: c.getLastHead(), IsComplete: true}
-	summary.Cosignature, summary.Deletions = c.GetLastCosignature(), c.ListForcedDeletions()
+	summary.Cosignature, summary.Deletions, summary.MinReadSize = c.GetLastCosignature(), c.ListForcedDeletions(), c.forced.minReadSize
 	status := c.config.Log.GetStatus()
 	if summary.Proposal = status.Proposal; status.Checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, status.Checkpoint)
@@ -151,6 +154,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.PolicySequence, summary.OverflowEpoch}
 	c.recordHandoverAnswer(peer, answer, summary.LastHead)
 	c.adoptDeletions(peer, summary)
+	c.forced.peerMinReadSize = max(c.forced.peerMinReadSize, summary.MinReadSize)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
 	c.recordPeerProposal(peer, summary.Proposal)
 	if summary.Cosignature != nil {

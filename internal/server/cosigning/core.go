@@ -30,6 +30,8 @@ const (
 type Log interface {
 	Size() uint64
 	HeadAt(size uint64) (protocol.TreeHead, error)
+	// GetActiveLog returns the log with the entry format of its current state.
+	GetActiveLog() (*protocol.Log, error)
 }
 
 // Config is the fixed input of a Core.

@@ -2,12 +2,22 @@ package cosigning
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/protocol"
 )
+
+func (l testLog) GetActiveLog() (*protocol.Log, error) { return l.Log.Log, nil }
+
+func newFormat2System(t *testing.T) *testSystem {
+	s := newTestSystem(t)
+	s.log.Log.Log = s.log.Activate(s.log.NewActivation(protocol.Hash{}))
+	return s
+}
 
 // setMinReadSize makes member answer first, with the result of getSize for its head's size.
 func (s *testSystem) setMinReadSize(member int, getSize func(uint64) uint64) {
@@ -19,7 +29,7 @@ func (s *testSystem) setMinReadSize(member int, getSize func(uint64) uint64) {
 }
 
 func TestOneMemberCannotExcludeReadsFromAQuorum(t *testing.T) {
-	s := newTestSystem(t)
+	s := newFormat2System(t)
 	s.runFor(time.Second)
 	s.setMinReadSize(0, func(size uint64) uint64 { return size + 1 })
 	for range 100 {
@@ -34,7 +44,7 @@ func TestOneMemberCannotExcludeReadsFromAQuorum(t *testing.T) {
 }
 
 func TestQuorumWithAMinReadSizeEndsASuspension(t *testing.T) {
-	s := newTestSystem(t)
+	s := newFormat2System(t)
 	s.runFor(time.Second)
 	s.suspendMembers(func(*api.CosignResponse) {})
 	s.runFor(3 * time.Second)
@@ -44,5 +54,16 @@ func TestQuorumWithAMinReadSizeEndsASuspension(t *testing.T) {
 	}
 	if s.runFor(100 * time.Millisecond); s.leader.GetStatus().ConfirmedSize <= minReadSize {
 		t.Fatalf("status is %+v; expected a confirmed size above %d", s.leader.GetStatus(), minReadSize)
+	}
+}
+
+// A client of an earlier release cannot decode a confirmation with a MinReadSize.
+func TestQuorumOfEntryFormat1HasNoMinReadSize(t *testing.T) {
+	s := newTestSystem(t)
+	s.setMinReadSize(0, func(uint64) uint64 { return 1 })
+	s.runFor(time.Second)
+	quorum := s.leader.GetCosignatures(s.leader.GetStatus().ConfirmedSize)
+	if len(quorum) == 0 || slices.ContainsFunc(quorum, func(cosignature protocol.Cosignature) bool { return cosignature.MinReadSize > 0 }) {
+		t.Fatalf("the quorum is %+v; expected one without a MinReadSize", quorum)
 	}
 }

@@ -240,6 +240,11 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 // An honest member raises its MinReadSize only after a suspension. If that has blocked the quorum, a head is overdue.
 func (c *Core[Held]) excludesHeldReads(member *stream, cosignature *protocol.Cosignature) bool {
 	size, count := cosignature.MinReadSize, len(member.cosignatures)
+	if size == 0 {
+		return false
+	} else if log, err := c.config.Log.GetActiveLog(); err != nil || !log.HasFormat2() {
+		return true // No honest member has a size, and the clients of earlier releases cannot decode one.
+	}
 	isRepeated := count > 0 && member.cosignatures[count-1].MinReadSize == size && size <= cosignature.Head.Size
 	return size > c.status.ConfirmedSize+1 && !isRepeated && len(c.quorums) > 0 && !c.IsOverdue()
 }

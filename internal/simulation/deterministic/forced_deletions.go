@@ -291,6 +291,9 @@ func (d *deleter) findMissingDeletion() string {
 	return ""
 }
 
+// GetActiveLog implements cosigning.Log.
+func (r *serverReplica) GetActiveLog() (*protocol.Log, error) { return r.store.identity, nil }
+
 // findHolder returns nil if the copy lacks the entry that holds version.
 func (r *logCopy) findHolder(version uint64) *protocol.Write {
 	for index := r.firstHashSize; index < r.size; index++ {

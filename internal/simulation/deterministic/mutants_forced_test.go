@@ -14,7 +14,7 @@ var forcingMutants = map[string]mutant{
 	"forced copy replaces its ordinary deletion": {Saved, []patch{{"protocol/forced.go", "current.OperationID == w.OperationID || ", ""}}},
 	"forced copy replaces a later put":           {Saved, []patch{{"protocol/forced.go", " || current.Version > w.MaxChainStart+current.ChainDepth", ""}}},
 	"chain depth counts a tombstone":             {Saved, []patch{{"protocol/write.go", "0; !previous.Tombstone {", "0; true {"}}},
-	"cosignature has no minimum read size":       {Confirmation, []patch{{forcedCorePath, "forced.minReadSize = held.invalidHead.Size", ""}}},
+	"cosignature has no minimum read size":       {Confirmation, []patch{{forcedCorePath, "c.setMinReadSize(held.invalidHead.Size)", ""}}},
 	"client ignores the minimum read size":       {Confirmation, []patch{{"internal/client/session/call.go", "case !call.isWrite && call.checkpoint.Size < call.minReadSize:", "case false:"}}},
 	"client takes the largest claim":             {Detection, []patch{{"internal/client/enforcement/enforcement.go", "claims[len(claims)-1-quorum/2]", "slices.Max(claims) + 1"}}},
 }
