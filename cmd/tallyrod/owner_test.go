@@ -192,20 +192,7 @@ func TestServersStoreAPolicyThatNoClientWrites(t *testing.T) {
 	t.Parallel()
 	c := startOwnerCluster(t, 0)
 	c.applyFirstPolicy()
-	c.runCommand("owner propose second.json --online-key " + c.generateKey("online"))
-	c.signRequests("second.json")
-	policy, err := readSignedPolicy([]string{c.getPath("second.json"), c.getPath("second.json-copy.json")})
-	c.expectNoError(err)
-	genesis := c.cluster.Genesis
-	remote, err := mirror.Connect(c.Context(), genesis, nil)
-	c.expectNoError(err)
-	defer remote.Close()
-	c.expectNoError(remote.Ledger.Submit(c.Context(), protocol.Transaction{Policy: policy}.Seal(genesis.ID(), genesis.Log.Descriptor.ComputeID(), protocol.GenerateKey())))
-	reader := c.openClient("client.yaml", client.Options{})
-	testutil.WaitUntil(t, commandTimeout, "the log has the policy", func() bool {
-		isStored, _ := reader.HasOwnerPolicy(t.Context(), &policy.OwnerPolicy)
-		return isStored
-	})
+	c.waitForPolicy(c.postSecondPolicy())
 	c.runWithCode(0, "online", "put by-online-key --config online.yaml")
 	c.runWithCode(1, "late", "put late --config stolen.yaml")
 }

@@ -103,7 +103,7 @@ func (a *aggregator) applyUpdate(update *rpc.Update) (err error) {
 		view.peers = core.ListPeers()
 		a.ledgerView.Store(view)
 	})
-	a.takeovers.SetFinalState(view.provenFinal, active)
+	a.takeovers.SetFinalState(view.provenFinal, active, view.final.GetOwnerPolicy())
 	return a.configurations.Update(view.final)
 }
 

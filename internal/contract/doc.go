@@ -17,7 +17,7 @@
 //
 // One proof stops the old members and starts the new ones, so one set cosigns wherever the ledger stops. Each aggregator stores the proof.
 // A server, edge or aggregator without a new final block for 2 block intervals asks one other node every 100 ms on /v4/takeover, with its
-// active sequence. A node with a later one returns its final state and proof.
+// active sequence and that of its owner policy. A node with a later one of either returns its final state and proof.
 //
 // Attestations follow their epochs: a new member acknowledges for first_epoch once the schedule is final, and an old one stops at the end
 // of its last window or at the proof, whichever comes first. A new member reports neither ok nor overdue before it has the answers of the

@@ -182,7 +182,7 @@ func (e *edge) applyUpdate(update rpc.Update) error {
 	}
 	e.isRetired.Store(state.LatestLog().ID != log.ID)
 	parameters, finalHeight := e.node.Genesis.Ledger, update.Final.Header.Height
-	e.takeovers.SetFinalState(update.GetProvenFinal(), log.ListActiveConfigurations(parameters, finalHeight))
+	e.takeovers.SetFinalState(update.GetProvenFinal(), log.ListActiveConfigurations(parameters, finalHeight), log.GetOwnerPolicy())
 	e.relay.SetConfiguration(log.FindAcknowledgingConfiguration(parameters, update.Tip.Header.Height, finalHeight))
 	e.relay.SetFinalSequence(log.LatestConfiguration().Sequence)
 	return errors.Join(e.setServers(log.LatestConfiguration().Servers), e.configurations.Update(log))

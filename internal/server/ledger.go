@@ -73,7 +73,9 @@ func newLedgerFollower(r *replica, client *rpc.Client, configurations *logconfig
 
 func (l *ledgerFollower) run(ctx context.Context) error {
 	defer l.tasks.Wait()
+	l.takeovers.GetStoredPolicySequence = l.replica.getStoredPolicySequence
 	l.tasks.Go(func() { _ = l.takeovers.Run(ctx) })
+	l.tasks.Go(func() { l.replica.storeOwnerPolicies(ctx) })
 	_ = l.client.FollowStates(ctx, func(update rpc.Update) { // It returns when ctx ends.
 		if err := l.handleUpdate(ctx, update); err != nil {
 			l.replica.node.Logger.Error("cannot process a ledger update", "height", update.Tip.Header.Height, "error", err)
@@ -94,7 +96,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 		return nil
 	}
 	active := view.final.ListActiveConfigurations(r.node.Genesis.Ledger, view.finalHeight)
-	l.takeovers.SetFinalState(view.provenFinal, active)
+	l.takeovers.SetFinalState(view.provenFinal, active, view.final.GetOwnerPolicy())
 	r.setConfigurations(active, view.final.ListConfigurations()...)
 	r.relay.SetConfiguration(view.final.FindAcknowledgingConfiguration(r.node.Genesis.Ledger, view.tipHeight, view.finalHeight))
 	r.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
@@ -104,7 +106,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	if l.view.Store(view); !postsCommitments || r.confirmer.getCheckpoint().Size == 0 {
 		return l.configurations.Update(view.final)
 	}
-	return errors.Join(r.submitOwnerPolicy(view.final.GetSignedPolicy()), l.post(ctx, view), l.configurations.Update(view.final))
+	return errors.Join(l.post(ctx, view), l.configurations.Update(view.final))
 }
 
 // setConfigurations takes the final configurations from the one that cosigns on. The nodes of others only get reserved capacity.

@@ -1,23 +1,49 @@
 package server
 
 import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// policyInterval is the period in which the leader compares the log's owner policy with the ledger's.
+const policyInterval = 250 * time.Millisecond
+
+// storeOwnerPolicies runs until ctx ends. It has a timer, because a new leader gets no ledger update during an outage of the ledger.
+// It does not wait for a first checkpoint, which the aggregators may withhold for lack of the policy.
+func (r *replica) storeOwnerPolicies(ctx context.Context) {
+	for wait.Sleep(ctx, policyInterval) == nil {
+		if view := r.ledger.view.Load(); view != nil && r.cluster.GetStatus().Leader == r.key && r.sequencer.getStatus().Refusal == "" {
+			r.submitOwnerPolicy(view.final.GetSignedPolicy())
+		}
+	}
+}
+
 // submitOwnerPolicy writes the ledger's final owner policy, which may be nil, if the log lacks it. The aggregators cosign nothing without it.
-func (r *replica) submitOwnerPolicy(policy *protocol.SignedPolicy) error {
+func (r *replica) submitOwnerPolicy(policy *protocol.SignedPolicy) {
 	if policy == nil || r.ledger.checkRetirement(true) != nil {
-		return nil
+		return
 	}
 	log, err := r.store.GetActiveLog()
 	if err != nil || !log.HasFormat2() || log.GetPolicy().Sequence+1 != policy.Sequence {
-		return err
+		return
 	}
 	write := protocol.NewPolicyWrite(policy)
 	if log.SignWrite(write, protocol.GenerateKey()); r.node.FilterWrite(write) == nil {
 		r.submit(requestGroup{}, &sequencing.Submission{Writes: []protocol.WriteWithValue{{Write: *write}}})
 		r.node.FlushPeers()
 	}
-	return nil
+}
+
+// getStoredPolicySequence returns the sequence of the log's owner policy, or the largest number while the store has no log.
+func (r *replica) getStoredPolicySequence() uint64 {
+	log, err := r.store.GetActiveLog()
+	if err != nil {
+		return math.MaxUint64
+	}
+	return log.GetPolicy().Sequence
 }

@@ -2,6 +2,7 @@ package logconfig
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,12 +25,15 @@ const (
 	stallBlocks          = 2
 	takeoverPollInterval = 100 * time.Millisecond
 	takeoverTimeout      = 10 * time.Second
-	maxRequestBytes      = 16
+	maxRequestBytes      = 32
 )
 
-// Takeovers exchanges the proof of a change of configuration with the log's other nodes, so that one node that reaches the validators suffices.
+// Takeovers exchanges the proof of a change of configuration or of owner policy with the log's other nodes, so that one node that reaches the validators suffices.
 // It is safe for concurrent use.
 type Takeovers struct {
+	// GetStoredPolicySequence, unless it is nil, gives the policy that is known before the first final block. Set it before Run.
+	GetStoredPolicySequence func() uint64
+
 	self   *node.Node
 	ledger *rpc.Client
 	latest atomic.Pointer[finalView]
@@ -42,6 +46,8 @@ type finalView struct {
 	// final is nil until this process has seen a final block, so a node that is restored from a backup vouches for nothing.
 	final       *ledgerapi.FinalState
 	arrivalTime time.Time
+	// policySequence is that of the owner policy in final.
+	policySequence uint64
 }
 
 // NewTakeovers serves api.RouteTakeover on the public port of self. stored is the result of Cache.ListConfigurations.
@@ -52,15 +58,15 @@ func NewTakeovers(self *node.Node, ledger *rpc.Client, stored []protocol.LogConf
 	return t
 }
 
-// SetFinalState takes the node's final block, which is nil at height 0, and the result of ListActiveConfigurations for it.
-func (t *Takeovers) SetFinalState(final *ledgerapi.FinalState, configurations []protocol.LogConfiguration) {
+// SetFinalState takes the node's final block, which is nil at height 0, the result of ListActiveConfigurations for it, and its owner policy.
+func (t *Takeovers) SetFinalState(final *ledgerapi.FinalState, configurations []protocol.LogConfiguration, policy *protocol.OwnerPolicy) {
 	if known := t.latest.Load().final; final != nil && (known == nil || final.Proof.Header.Height > known.Proof.Header.Height) {
-		t.latest.Store(&finalView{configurations, final, time.Now()})
+		t.latest.Store(&finalView{configurations, final, time.Now(), policy.Sequence})
 	}
 }
 
 func (t *Takeovers) answerRequest(_ context.Context, request *api.TakeoverRequest) (wire.Message, error) {
-	if view := t.latest.Load(); view.configurations[0].Sequence > request.Sequence {
+	if view := t.latest.Load(); view.configurations[0].Sequence > request.Sequence || view.policySequence > request.PolicySequence {
 		return &api.TakeoverResponse{Final: view.final}, nil
 	}
 	return new(api.TakeoverResponse), nil
@@ -86,7 +92,7 @@ func (t *Takeovers) Run(ctx context.Context) error {
 		}
 		calls.Go(func() {
 			defer pendingSources.Delete(source)
-			if err := t.fetchProof(ctx, source, view.configurations[0].Sequence); err != nil {
+			if err := t.fetchProof(ctx, source, t.newRequest(view)); err != nil {
 				t.self.Logger.Debug("a node did not answer the query for a takeover", "url", source.URL, "error", err)
 			}
 		})
@@ -94,7 +100,18 @@ func (t *Takeovers) Run(ctx context.Context) error {
 	return nil
 }
 
-func (t *Takeovers) fetchProof(ctx context.Context, source protocol.Endpoint, sequence uint64) error {
+// newRequest asks for a policy only if the node knows which one it has. A block that changes nothing must not end its wait for the ledger.
+func (t *Takeovers) newRequest(view *finalView) *api.TakeoverRequest {
+	request := &api.TakeoverRequest{Sequence: view.configurations[0].Sequence, PolicySequence: math.MaxUint64}
+	if view.final != nil {
+		request.PolicySequence = view.policySequence
+	} else if t.GetStoredPolicySequence != nil {
+		request.PolicySequence = t.GetStoredPolicySequence()
+	}
+	return request
+}
+
+func (t *Takeovers) fetchProof(ctx context.Context, source protocol.Endpoint, request *api.TakeoverRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, takeoverTimeout)
 	defer cancel()
 	client, err := t.self.Dial(source)
@@ -102,7 +119,7 @@ func (t *Takeovers) fetchProof(ctx context.Context, source protocol.Endpoint, se
 		return err
 	}
 	var response api.TakeoverResponse
-	if err := transport.CallWire(ctx, client, api.RouteTakeover, &api.TakeoverRequest{Sequence: sequence}, &response); err != nil || response.Final == nil {
+	if err := transport.CallWire(ctx, client, api.RouteTakeover, request, &response); err != nil || response.Final == nil {
 		return err
 	}
 	return t.ledger.AddFinalState(response.Final)
