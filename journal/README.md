@@ -341,6 +341,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Reads without the provider](member-reads.md)
 - [Owner policies](owner-policies.md)
 - [Enforcing the ledger's owner policy](enforced-owner-policies.md)
+- Bug: [An owner policy suspended an honest provider](bug-policy-suspends-honest-provider.md)
 - Bug: [A successor log hid a revoked key and a missing one](bug-successor-hides-key-history.md)
 - Bug: [A follower could answer a read that preceded a forced deletion](bug-follower-answered-a-read-before-a-forced-deletion.md)
 - Bug: [Forcing turned a short stall into a failed bulk deletion](bug-forcing-amplified-a-stall.md)

@@ -17,7 +17,7 @@ The ledger ordered policies, but only an honest server made the log follow it. T
 | **Each member compares its log's policy with its final one, and the leader stores that by itself** | Chosen. It needs no message, and a suspension accuses nobody |
 
 A member suspends at once for a policy that it does not know, and after 5 s for one that the log lacks. Reads from the aggregators leave out the records that follow a withheld policy, and stop altogether for an unknown one.
-There is no `write_withheld` verdict, because a server that is cut off from the validators cannot know the policy. The price is that such a server, or over f such members, stop the confirmations until they reach the ledger again.
+There is no `write_withheld` verdict, because a server that is cut off from the validators cannot know the policy. The price is that such a server, or over f such members, stop the confirmations until they reach the ledger again. They now [get the block from other nodes](bug-policy-suspends-honest-provider.md).
 
 The first draft kept the client's write of the record beside the leader's. `owner apply` then failed when the leader was first, because a second write of a policy is refused as out of sequence. Servers now refuse every policy from a client.
 
