@@ -13,3 +13,4 @@ The quarter needs about 190 cores: 112 for clients at 500 µs per operation with
 
 A first quarter run left a third question: were its slow convictions caused by seven validators on one machine and a cheat's process that also carried load? The repeat separates both.
 The million collapsed before its first fault, so a fourth: does the quarter pass with five voters, now that an edge's clients no longer dial the servers?
+That run's histories were copied while 14 shards still drained, and G1, G4 and G5 failed on them. A fifth: do they pass on whole histories, or does the overload after a conviction lose something?
