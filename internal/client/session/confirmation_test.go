@@ -8,6 +8,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -52,6 +53,19 @@ func TestReadBelowTheMinReadSizeIsRepeated(t *testing.T) {
 			expectEqual(t, "the repeat is confirmed", h.readKey(session.PolicyRequire, "key", 0, 1, 2).IsConfirmed, true)
 		})
 	}
+}
+
+// The other three members of the answer are a quorum without a minimum read size.
+func TestOneMemberCannotExcludeEveryReadFromReports(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readConfirmed()
+	h.minReadSize = protocol.MaxTreeSize
+	call := h.readKey(session.PolicyRequire, "key")
+	request := h.takeReport()
+	answer := buildAnswer(request, protocol.ViewMatched)
+	answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2, 3)
+	h.finishReport(request, answer)
+	testutil.ExpectFailure(t, call.Err)
 }
 
 func TestFirstCallOfASessionTakesEveryStep(t *testing.T) {
