@@ -92,6 +92,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Cheats and faults at full load](full-load-runs.md)
 - [Reading many keys](large-reads.md)
 - [Admission by queue delay](queue-delay.md)
+- [Flash crowds, and outages behind edges](flash-crowd.md)
 - [The rest of a session's cost](response-batch.md)
 - [What a client may add to an overload](retry-budget.md)
 - [Faults and ten times the load on separate machines](separate-machines.md)

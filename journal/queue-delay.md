@@ -2,7 +2,7 @@
 
 **Decision.** A node refuses a fraction of its anonymous calls that is proportional to its queue delay above 50 ms, with a random retry time.
 The delay is that of the pollers' rounds, Go's run queue and an aggregator's verification queue. The older limits on counts remain.
-**This does not carry a flash crowd of independent clients**; the last section says what is missing.
+**This does not carry a flash crowd of independent clients**; the last section says what is missing, and [the clients' part](flash-crowd.md) followed.
 
 ## Problem
 
