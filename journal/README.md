@@ -76,6 +76,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Replicas of two logs formed one Raft group](bug-two-logs-in-one-raft-group.md)
 - Bug: [A lagging voter and an empty one both keep recovering](bug-two-recovering-voters.md)
 - Bug: [A snapshot was loaded without any check after 5 s](bug-unverified-snapshot.md)
+- Bug: [A restore during a slow replay split the log](bug-restore-during-a-slow-replay.md)
 
 ## Load, overload and the network
 

@@ -7,7 +7,7 @@ import (
 
 // compareLog handles api.RouteCompareLog, with which a restarted server finds and loads the entries that it lacks.
 func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison {
-	audited, stored := a.status.Load(), a.log.Store.GetStatus()
+	queuedSize, audited, stored := a.log.follower.GetQueuedSize(), a.status.Load(), a.log.Store.GetStatus()
 	response := &api.LogComparison{IsRecovered: audited.IsRecovered, FirstIndex: stored.FirstIndex, Size: stored.Head.Size, View: stored.Checkpoint}
 	if audited.LargestView.Size > response.View.Size {
 		response.View = audited.LargestView
@@ -15,7 +15,11 @@ func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison 
 	if prefix, err := a.log.HeadAt(min(request.Size, response.Size)); err == nil && prefix.Size > 0 {
 		response.Prefix = prefix
 	}
-	if !request.WithPage || request.Size >= response.Size {
+	// Restored voters that served before the replay of these pages would sequence other entries at their indexes.
+	if queuedSize > request.Size {
+		response.Size = max(response.Size, queuedSize)
+	}
+	if !request.WithPage || request.Size >= stored.Head.Size {
 		return response
 	}
 	// The second page has a certificate in place of a large value that this node lacks.

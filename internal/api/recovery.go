@@ -25,9 +25,9 @@ func (r *CompareRequest) Code(c *wire.Codec) {
 type LogComparison struct {
 	// IsRecovered is false while the aggregator's disk may be outdated.
 	IsRecovered bool
-	// The aggregator retains the entries from FirstIndex up to Size.
+	// The aggregator retains the entries from FirstIndex up to Size. If its log will outgrow the replica's, Size includes the entries that it has yet to replay.
 	FirstIndex, Size uint64
-	// Prefix is the head of its log at the smaller of the two sizes. It is zero if the aggregator lacks those hashes.
+	// Prefix is the head of its log at the smaller of the two replayed sizes. It is zero if the aggregator lacks those hashes.
 	Prefix protocol.TreeHead
 	// View is the largest checkpoint that it knows, or zero.
 	View protocol.Checkpoint

@@ -198,6 +198,17 @@ func (f *Follower) GetStreamLoad() int {
 // getPushedEnd returns the size that the log will have if the running replays of pushed pages succeed.
 func (f *Follower) getPushedEnd() uint64 { return max(f.takenEnd.Load(), f.store.Size()) }
 
+// GetQueuedSize returns the size that the log will have if the running replays and those of the queued pages succeed.
+func (f *Follower) GetQueuedSize() (size uint64) {
+	f.pushedEntries.findPage(func(page *receivedPage) bool {
+		if size = max(size, f.getPushedEnd()); page.start <= size {
+			size = max(size, page.getEnd())
+		}
+		return false
+	})
+	return max(size, f.getPushedEnd())
+}
+
 // hasPushGap reports whether the pushed pages wait for entries that no running replay provides.
 func (f *Follower) hasPushGap() (hasPage bool) {
 	next := f.pushedEntries.findPage(func(page *receivedPage) bool {

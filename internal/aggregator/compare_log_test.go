@@ -1,0 +1,30 @@
+package aggregator
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+)
+
+// A member without the ledger replays nothing, like one whose disk has stalled.
+func TestComparisonIncludesEntriesThatWaitForTheirReplay(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, stop := range c.validatorStops {
+		stop()
+	}
+	size := c.server.writeKey("key", "value").Size
+	c.runAggregators(0)
+	c.waitUntil("the member takes the page", func() bool {
+		c.server.mutex.Lock()
+		page := &api.Page{EntriesResponse: *c.server.buildPage(0)}
+		c.server.mutex.Unlock()
+		return c.callAggregator(0, api.RouteCosign, &api.CosignRequest{Page: page}, new(api.CosignResponse)) == nil
+	})
+	var restored, current api.LogComparison
+	c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, &api.CompareRequest{WithPage: true}, &restored))
+	c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, &api.CompareRequest{Size: size + 1000}, &current))
+	if restored.Size < size || restored.Prefix.Size != 0 || current.Size != 0 {
+		t.Fatalf("the sizes are %d for an empty replica and %d for a current one, and the prefix has %d; expected at least %d, 0 and 0", restored.Size, current.Size, restored.Prefix.Size, size)
+	}
+}
