@@ -13,3 +13,13 @@ The leader now compares the policies every 250 ms, with or without a checkpoint.
 The first fix used the replica's usual test of whether it serves. That includes the checkpoint, so the third case still failed.
 
 A server without any final block sends the sequence of its log's policy, not 0. With 0, every server that restarts in an outage would adopt another node's block, and could then vouch for a site that was restored from a backup.
+
+## A replaced key deleted a record
+
+The same test stopped the servers, waited until a policy was final, and deleted a record with the replaced key. The aggregators checked the forced deletion against their log, which still had that key, and the honest servers applied it on their return, before the policy.
+An aggregator now acknowledges no new deletion from a key that its final policy has replaced, and a server delays that key's writes until it has stored the policy. A deletion that was acknowledged earlier is kept, because it may be the owner's.
+
+## A test that timed out
+
+`TestMigrationAddsAPolicyThatTheProviderNeverStored` ran a `put` as soon as it had started the successor's processes, so their start counted toward the command's 10 s.
+With eight copies on one core, seven failed there, and in one that was examined the servers took 26 s to listen. The test now reads a migrated record first.

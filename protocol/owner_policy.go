@@ -106,6 +106,11 @@ func (p *SignedPolicy) Code(c *wire.Codec) {
 	wire.List(c, &p.Approvals, 2*MaxRootKeys)
 }
 
+// ExcludesSigner reports whether write acts as the owner with another key than the online key of p. It is false if p is nil.
+func (p *SignedPolicy) ExcludesSigner(write *Write) bool {
+	return p != nil && write.RegistrationVersion == 0 && write.Signer != p.OnlineKey
+}
+
 // VerifyPolicy checks that next may follow previous in the directory of l.
 func (l *Log) VerifyPolicy(previous *OwnerPolicy, next *SignedPolicy) error {
 	if next.Directory != l.DirectoryID || next.Sequence != previous.Sequence+1 {

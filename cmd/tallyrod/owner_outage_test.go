@@ -1,9 +1,12 @@
 package main
 
 import (
+	"context"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
@@ -63,6 +66,34 @@ func TestLongPolicyIsStoredDuringALedgerOutage(t *testing.T) {
 	}
 }
 
+// The thief of the replaced key starts writes after the policy is final, which wait for the servers.
+func TestLongReplacedKeyCannotWriteWhenTheServersReturn(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.applyFirstPolicy()
+	thief := c.openClient("stolen.yaml", client.Options{})
+	for _, key := range []string{"deleted", "overwritten"} {
+		_, err := thief.Put(t.Context(), key, []byte("first"))
+		c.expectNoError(err)
+	}
+	restartServers := c.stopNodes(c.cluster.ListNodes(deployment.RoleServer)...)
+	policy := c.postSecondPolicy()
+	c.waitPastFinality(policy)
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	defer cancel()
+	var writes sync.WaitGroup
+	writes.Go(func() { _, _ = thief.Delete(ctx, "deleted") })
+	writes.Go(func() { _, _ = thief.Put(ctx, "overwritten", []byte("second")) })
+	time.Sleep(5 * time.Second) // The client forces a deletion after 3 s.
+	restartServers()
+	c.waitForPolicy(policy)
+	writes.Wait()
+	reader := c.openClient("client.yaml", client.Options{})
+	c.expectItem(reader, "deleted", 1, "first")
+	c.expectItem(reader, "overwritten", 1, "first")
+}
+
 // The successor's aggregators suspend before they have cosigned anything, so its leader has no checkpoint.
 func TestLongPolicyIsStoredBeforeTheFirstCheckpoint(t *testing.T) {
 	testutil.RequireLongTests(t)
@@ -85,6 +116,14 @@ func TestLongPolicyIsStoredBeforeTheFirstCheckpoint(t *testing.T) {
 	c.runWithCode(0, "online", "put by-online-key --config online.yaml")
 }
 
+// waitPastFinality returns 20 blocks after policy is final, when every running node has seen that.
+func (c *ownerCluster) waitPastFinality(policy *protocol.SignedPolicy) {
+	finalHeight := c.waitForLedgerView(func(view *mirror.LedgerView) bool {
+		return view.Final.LatestLog().GetOwnerPolicy().Sequence == policy.Sequence
+	}).FinalHeight
+	c.waitForLedgerView(func(view *mirror.LedgerView) bool { return view.FinalHeight >= finalHeight+20 })
+}
+
 func (c *ownerCluster) waitForPolicy(policy *protocol.SignedPolicy) {
 	reader := c.openClient("client.yaml", client.Options{})
 	testutil.WaitUntil(c.T, commandTimeout, "the log has the policy", func() bool {
@@ -101,10 +140,7 @@ func TestLongPolicyIsConfirmedDuringALedgerOutage(t *testing.T) {
 	c.applyFirstPolicy()
 	c.signalRole(deployment.RoleAggregator, syscall.SIGSTOP)
 	policy := c.postSecondPolicy()
-	finalHeight := c.waitForLedgerView(func(view *mirror.LedgerView) bool {
-		return view.Final.LatestLog().GetOwnerPolicy().Sequence == policy.Sequence
-	}).FinalHeight
-	c.waitForLedgerView(func(view *mirror.LedgerView) bool { return view.FinalHeight >= finalHeight+20 }) // The servers have it by then.
+	c.waitPastFinality(policy)
 	c.killNodes(deployment.RoleValidator)
 	c.signalRole(deployment.RoleAggregator, syscall.SIGCONT)
 	c.waitForPolicy(policy)

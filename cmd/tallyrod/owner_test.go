@@ -184,6 +184,7 @@ func TestMigrationAddsAPolicyThatTheProviderNeverStored(t *testing.T) {
 		c.signRequests("owner-requests/*[0-9a-f].json")
 	}
 	c.startSuccessor(" --config online.yaml")
+	c.expectItem(c.openClient("client.yaml", client.Options{}), "by-stolen-key", 1, "stolen") // It waits for the successor's nodes to start.
 	c.runWithCode(0, "online", "put by-online-key --config online.yaml")
 	c.runWithCode(1, "late", "put late --config stolen.yaml")
 }

@@ -25,11 +25,8 @@ func (r *replica) storeOwnerPolicies(ctx context.Context) {
 
 // submitOwnerPolicy writes the ledger's final owner policy, which may be nil, if the log lacks it. The aggregators cosign nothing without it.
 func (r *replica) submitOwnerPolicy(policy *protocol.SignedPolicy) {
-	if policy == nil || r.ledger.checkRetirement(true) != nil {
-		return
-	}
 	log, err := r.store.GetActiveLog()
-	if err != nil || !log.HasFormat2() || log.GetPolicy().Sequence+1 != policy.Sequence {
+	if err != nil || !isNextPolicy(log, policy) || r.ledger.checkRetirement(true) != nil {
 		return
 	}
 	write := protocol.NewPolicyWrite(policy)
@@ -37,6 +34,23 @@ func (r *replica) submitOwnerPolicy(policy *protocol.SignedPolicy) {
 		r.submit(requestGroup{}, &sequencing.Submission{Writes: []protocol.WriteWithValue{{Write: *write}}})
 		r.node.FlushPeers()
 	}
+}
+
+func isNextPolicy(log *protocol.Log, policy *protocol.SignedPolicy) bool {
+	return policy != nil && log.HasFormat2() && log.GetPolicy().Sequence+1 == policy.Sequence
+}
+
+// checkReplacedKey delays a write of a key that the ledger has replaced until the log has that policy, as after an outage of the servers.
+// The log then refuses the write, or returns its receipt if it has applied before.
+func (r *replica) checkReplacedKey(write *protocol.Write) error {
+	view := r.ledger.view.Load()
+	if view == nil || !view.final.GetSignedPolicy().ExcludesSigner(write) {
+		return nil
+	}
+	if log, err := r.store.GetActiveLog(); err == nil && isNextPolicy(log, view.final.GetSignedPolicy()) {
+		return protocol.Errorf(protocol.CodeUnavailable, "owner policy %d replaces key %s, and is about to be stored", log.GetPolicy().Sequence+1, write.Signer)
+	}
+	return nil
 }
 
 // getStoredPolicySequence returns the sequence of the log's owner policy, or the largest number while the store has no log.

@@ -196,7 +196,7 @@ func (r *replica) appendValidWrites(valid []protocol.WriteWithValue, call *write
 			call.results[index].Refusal = protocol.Errorf(protocol.CodeInvalid, "a forced deletion of key %q must go to the aggregators", next.Write.Key)
 			continue
 		}
-		if call.results[index].Refusal = cmp.Or(r.node.FilterWrite(&next.Write), r.checkReservedWrite(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
+		if call.results[index].Refusal = cmp.Or(r.node.FilterWrite(&next.Write), r.checkReservedWrite(&next.Write), r.checkReplacedKey(&next.Write), r.checkAggregatorSpace(&next)); call.results[index].Refusal != nil {
 			continue
 		}
 		if isLargeValue(next) {

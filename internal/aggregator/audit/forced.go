@@ -156,6 +156,7 @@ func (c *Core) Force(request *protocol.ForceRequest, findHolder func() *protocol
 	case c.forced.contains(deletion):
 		response.IsAcknowledged = true
 	case checkDeletion(*deletion) != nil: // The state shows the client why.
+	case c.policy.signed.ExcludesSigner(deletion): // The log may still lack that policy.
 	case !c.forced.hasSlot(deletion, protocol.PublicKey{}):
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "too many forced deletions are pending for key %q; retry later", deletion.Key)
 	default:

@@ -1,10 +1,12 @@
 package audit_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -121,4 +123,32 @@ func TestPolicyThatTheLedgerNeverHadIsNotConfirmed(t *testing.T) {
 	if _, _, err := m.core.ClaimRecords([]string{"p0/key"}); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Fatalf("a read has the error %v; expected CodeUnavailable", err)
 	}
+}
+
+// The servers are down, so the log still has the replaced key. They would apply the deletion when they return.
+func TestReplacedKeyCannotForceADeletionOnceThePolicyIsFinal(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.finalizePolicy()
+	if c.forceDeletion(c.members[0], c.signForcedDeletion("owner", "p0/key", 1000)) {
+		t.Error("the member has acknowledged a deletion by the replaced key")
+	}
+	if !c.forceDeletion(c.members[0], c.signForcedDeletion("p0", "p0/key", 1000)) {
+		t.Error("the member has not acknowledged the publisher's deletion")
+	}
+}
+
+// The server signs and commits heads that no member has cosigned.
+func TestWriteOfTheReplacedKeyIsNotSavedWhileThePolicyIsWithheld(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.finalizePolicy()
+	c.runCosignedBlocks(12, true)
+	c.requireSuspension(c.members[0], audit.SuspensionPolicyWithheld)
+	size := c.server.AppendTick(protocol.Hash{}).Size
+	c.server.AppendWrite(c.server.NewWrite("owner", "p0/key", []byte("stolen")))
+	c.runCosignedBlocks(2*c.genesis.Ledger.EpochBlocks, true)
+	var err error
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
+		err = fmt.Errorf("the saved size is %d; expected at most %d, before the write", saved.Size, size)
+	}
+	testutil.ExpectFailure(t, err)
 }
