@@ -47,8 +47,16 @@ func (r *replica) checkReplacedKey(write *protocol.Write) error {
 	if view == nil || !view.final.GetSignedPolicy().ExcludesSigner(write) {
 		return nil
 	}
-	if log, err := r.store.GetActiveLog(); err == nil && isNextPolicy(log, view.final.GetSignedPolicy()) {
-		return protocol.Errorf(protocol.CodeUnavailable, "owner policy %d replaces key %s, and is about to be stored", log.GetPolicy().Sequence+1, write.Signer)
+	log, err := r.store.GetActiveLog()
+	if err != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "the log's owner policy cannot be read: %v", err)
+	}
+	return checkPendingPolicy(log, view.final.GetSignedPolicy(), write)
+}
+
+func checkPendingPolicy(log *protocol.Log, policy *protocol.SignedPolicy, write *protocol.Write) error {
+	if policy.ExcludesSigner(write) && isNextPolicy(log, policy) {
+		return protocol.Errorf(protocol.CodeUnavailable, "owner policy %d replaces key %s, and is about to be stored", policy.Sequence, write.Signer)
 	}
 	return nil
 }
