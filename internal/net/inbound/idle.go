@@ -18,10 +18,14 @@ func SetIdleTimeout(server *http.Server, timeout time.Duration) {
 	onStateChange := server.ConnState
 	server.IdleTimeout = -1
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if timer, found := timers.LoadAndDelete(conn); found {
-			timer.(*time.Timer).Stop()
-		}
-		if state == http.StateIdle {
+		switch timer, found := timers.Load(conn); {
+		case found && state == http.StateIdle:
+			timer.(*time.Timer).Reset(timeout)
+		case found:
+			if timer.(*time.Timer).Stop(); state != http.StateActive {
+				timers.Delete(conn)
+			}
+		case state == http.StateIdle:
 			timers.Store(conn, time.AfterFunc(timeout, func() { CloseIdleConn(conn) }))
 		}
 		if onStateChange != nil {

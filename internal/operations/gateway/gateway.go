@@ -7,9 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net/http"
-	"strconv"
 	"strings"
 	"time"
 
@@ -39,15 +37,14 @@ const (
 var (
 	errOverloaded = errors.New("the gateway is overloaded")
 
-	// commonHeader is in every response.
-	commonHeader = http.Header{
-		"Cache-Control":                 {"no-store"},
-		"X-Content-Type-Options":        {"nosniff"},
-		"Content-Security-Policy":       {"default-src 'none'; sandbox"},
-		"Access-Control-Allow-Origin":   {"*"},
-		"Access-Control-Expose-Headers": {"ETag, Accept-Ranges, Content-Range, Retry-After, " + VersionHeader + ", " + ConfirmedHeader},
+	// commonFields are in every response.
+	commonFields = []headerField{
+		newField("Cache-Control", "no-store"),
+		newField("X-Content-Type-Options", "nosniff"),
+		newField("Content-Security-Policy", "default-src 'none'; sandbox"),
+		newField("Access-Control-Allow-Origin", "*"),
+		newField("Access-Control-Expose-Headers", "ETag, Accept-Ranges, Content-Range, Retry-After, "+VersionHeader+", "+ConfirmedHeader),
 	}
-	revalidatedCacheControl = []string{"no-cache, must-revalidate, no-transform"}
 )
 
 // Client is the part of *client.Client that answers requests.
@@ -57,15 +54,16 @@ type Client interface {
 
 // Handler answers GET and HEAD /KEY.
 type Handler struct {
-	client       Client
-	keyPrefix    string
-	ledgerID     protocol.Hash
-	logger       *slog.Logger
-	values       *valueCache
-	reader       sharedReader
-	readSlots    *transport.DownloadLimiter
-	waitingSlots *semaphore.Weighted
-	failureLog   rate.Sometimes
+	client          Client
+	keyPrefix       string
+	ledgerID        protocol.Hash
+	logger          *slog.Logger
+	values          *valueCache
+	representations representationCache
+	reader          sharedReader
+	readSlots       *transport.DownloadLimiter
+	waitingSlots    *semaphore.Weighted
+	failureLog      rate.Sometimes
 }
 
 // NewHandler returns a handler that maps the path /KEY to keyPrefix + KEY.
@@ -82,7 +80,7 @@ func NewHandler(reader Client, ledgerID protocol.Hash, keyPrefix string, logger 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	header := writer.Header()
-	maps.Copy(header, commonHeader)
+	addFields(header, commonFields)
 	switch request.Method {
 	case http.MethodGet, http.MethodHead:
 		h.serveKey(writer, request)
@@ -110,8 +108,9 @@ func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
 		h.writeFailure(writer, request, err)
 		return
 	}
-	header.Set(VersionHeader, strconv.FormatUint(item.Version, 10))
-	header.Set(ConfirmedHeader, strconv.FormatBool(item.Confirmed))
+	if needsSlash || !item.Found {
+		addFields(header, listRecordFields(&item))
+	}
 	if needsSlash {
 		redirectToDirectory(writer, request)
 		return

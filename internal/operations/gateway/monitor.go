@@ -6,12 +6,12 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
@@ -79,13 +79,36 @@ func (m *Monitor) RecordAttestation(client.AttestationResult) {
 // Instrument returns handler with request metrics. Call it once.
 func (m *Monitor) Instrument(handler http.Handler) http.Handler {
 	requests := m.factory.NewCounterVec(prometheus.CounterOpts{Name: "requests_total", Help: "Responses by HTTP status."}, []string{"code"})
-	for _, code := range []string{"200", "404", "502", "503"} {
-		requests.WithLabelValues(code)
+	counters := map[int]prometheus.Counter{}
+	for _, status := range []int{http.StatusOK, http.StatusNotFound, http.StatusBadGateway, http.StatusServiceUnavailable} {
+		counters[status] = requests.WithLabelValues(strconv.Itoa(status))
 	}
-	duration := m.factory.NewHistogramVec(prometheus.HistogramOpts{
+	duration := m.factory.NewHistogram(prometheus.HistogramOpts{
 		Name: "response_duration_seconds", Help: "Time until the response header.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
-	}, nil)
-	return promhttp.InstrumentHandlerCounter(requests, promhttp.InstrumentHandlerTimeToWriteHeader(duration, handler))
+	})
+	observe := func(status int, startTime time.Time) {
+		counter := counters[status]
+		if counter == nil {
+			counter = requests.WithLabelValues(strconv.Itoa(status))
+		}
+		counter.Inc()
+		duration.Observe(time.Since(startTime).Seconds())
+	}
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		handler.ServeHTTP(&observedWriter{writer, time.Now(), observe}, request)
+	})
+}
+
+// observedWriter needs a handler that calls WriteHeader once for each response.
+type observedWriter struct {
+	http.ResponseWriter
+	startTime time.Time
+	observe   func(status int, startTime time.Time)
+}
+
+func (w *observedWriter) WriteHeader(status int) {
+	w.observe(status, w.startTime)
+	w.ResponseWriter.WriteHeader(status)
 }
 
 // ObserveReads returns reader, which starts the age of unattested reads with each verified one, and a probe with each failed one.

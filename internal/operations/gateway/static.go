@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
-	"mime"
 	"net/http"
 	"net/url"
 	"path"
@@ -24,23 +22,29 @@ const (
 	datedVersionCount, datedGenerationCount = 1 << 24, 48
 )
 
-// readPath reads the key that urlPath spells, because ".", ".." and "//" are valid in a key. If that key was never written,
+// readPath reads the key that urlPath spells, which must be valid or empty, because ".", ".." and "//" are valid in a key. If that key was never written,
 // it reads the one without "." segments, which apt adds for a flat repository, and then the index page.
 // needsSlash says that only the index page exists and urlPath lacks the final slash.
 func (h *Handler) readPath(ctx context.Context, urlPath string) (item client.Item, needsSlash bool, err error) {
+	isConfirmed := true
+	if key := h.keyPrefix + urlPath; key != "" {
+		if item, err = h.readItem(ctx, key); err != nil || item.Version > 0 {
+			return item, false, err
+		}
+		isConfirmed = item.Confirmed
+	}
 	normalized := strings.Join(slices.DeleteFunc(strings.Split(urlPath, "/"), func(segment string) bool { return segment == "." }), "/")
 	isDirectory := normalized == "" || strings.HasSuffix(normalized, "/")
 	index := normalized + indexName
 	if !isDirectory {
 		index = normalized + "/" + indexName
 	}
-	candidates := slices.Compact([]string{urlPath, normalized})
+	candidates := []string{normalized}
 	if path.Ext(normalized) == "" { // Updaters poll for absent files, which would cost a second read.
 		candidates = append(candidates, index)
 	}
-	isConfirmed := true
 	for _, candidate := range candidates {
-		if protocol.ValidateKey(h.keyPrefix+candidate) != nil {
+		if candidate == urlPath || protocol.ValidateKey(h.keyPrefix+candidate) != nil {
 			continue
 		}
 		next, err := h.readItem(ctx, h.keyPrefix+candidate)
@@ -67,13 +71,16 @@ func redirectToDirectory(writer http.ResponseWriter, request *http.Request) {
 }
 
 func (h *Handler) serveValue(writer http.ResponseWriter, request *http.Request, item *client.Item, value []byte) {
-	header := writer.Header()
-	// A cache may store the value, but must revalidate each use, which is again a verified and attested read.
-	header["Cache-Control"] = revalidatedCacheControl
-	header.Set("Content-Type", cmp.Or(mime.TypeByExtension(path.Ext(item.Key)), "application/octet-stream"))
-	header.Set("Content-Disposition", "attachment") // With the sandbox and nosniff, it keeps a browser from showing a value as a page.
-	header.Set("Etag", `"`+item.ValueHash.String()+`"`)
-	modified := h.computeModificationTime(item)
+	header, described := writer.Header(), h.getRepresentation(item)
+	addFields(header, described.fields)
+	if !hasConditionOrRange(request) { // ServeContent would give the same response.
+		addFields(header, described.wholeValueFields)
+		if writer.WriteHeader(http.StatusOK); request.Method != http.MethodHead {
+			_, _ = writer.Write(value) // An error concerns this client alone.
+		}
+		return
+	}
+	modified := described.modified
 	if since, err := http.ParseTime(request.Header.Get("If-Unmodified-Since")); err == nil && !since.Equal(modified) && request.Header.Get("If-Match") == "" {
 		writer.WriteHeader(http.StatusPreconditionFailed)
 		return
@@ -94,4 +101,13 @@ func (h *Handler) computeModificationTime(item *client.Item) time.Time {
 	digest := protocol.HashBytes(append(h.ledgerID[:], item.Key...))
 	offset := binary.BigEndian.Uint64(digest[:]) % datedVersionCount
 	return time.Unix(int64(2*datedVersionCount*item.Generation+offset+item.Version), 0)
+}
+
+func hasConditionOrRange(request *http.Request) bool {
+	for name := range request.Header {
+		if name == "Range" || strings.HasPrefix(name, "If-") {
+			return true
+		}
+	}
+	return false
 }

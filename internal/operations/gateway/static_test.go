@@ -3,6 +3,7 @@ package gateway
 import (
 	"net/http"
 	"net/http/httptest"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -60,6 +61,24 @@ func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
 		}
 		if statuses != expected || !test.isSame && (revalidated.Header().Get("Last-Modified") != "") != test.isDated {
 			t.Errorf("%+v: statuses are %v, expected %v; headers are %v", test, statuses, expected, revalidated.Header())
+		}
+	}
+}
+
+func TestPlainRequestGetsTheResponseOfServeContent(t *testing.T) {
+	handler, fake := newTestHandler()
+	for _, key := range []string{"/a.json", "/b.html"} {
+		for version := range uint64(3) {
+			item := newItem("p"+key, version+1, "value")
+			item.Confirmed = version > 0
+			fake.items[item.Key] = item
+			for _, method := range []string{"GET", "HEAD"} {
+				fresh, _ := newTestHandler(item)
+				actual, expected := sendRequest(handler, method, key, ""), sendRequest(fresh, method, key, `If-None-Match: "other"`)
+				if actual.Code != expected.Code || actual.Body.String() != expected.Body.String() || !reflect.DeepEqual(actual.Header(), expected.Header()) {
+					t.Errorf("%s %s version %d: response is %+v; expected %+v", method, key, item.Version, actual, expected)
+				}
+			}
 		}
 	}
 }
