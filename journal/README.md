@@ -403,6 +403,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 - [Deleting many keys](bulk-deletion.md)
 - [`Last-Modified` without a clock](gateway-validators.md)
+- [The gateway against nginx](gateway-speed.md)
 - [Gateway, dashboard, tiles and verdict lookup](gateway.md)
 - [A key's history, and watching a prefix](history-and-watch.md)
 - [The order of an import's writes](import-phases.md)

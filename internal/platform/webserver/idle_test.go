@@ -10,7 +10,11 @@ import (
 )
 
 func TestIdleConnectionsExcludeNoNewClient(t *testing.T) {
-	server, err := Listen(Options{Address: "127.0.0.1:0"})
+	runInBothModes(t, checkIdleConnectionsExcludeNoNewClient)
+}
+
+func checkIdleConnectionsExcludeNoNewClient(t *testing.T, servesDirectly bool) {
+	server, err := Listen(Options{Address: "127.0.0.1:0", ServesDirectly: servesDirectly})
 	testutil.RequireNoError(t, err)
 	server.connectionLimit = 4
 	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error {
