@@ -23,3 +23,5 @@ An aggregator now acknowledges no new deletion from a key that its final policy 
 
 `TestMigrationAddsAPolicyThatTheProviderNeverStored` ran a `put` as soon as it had started the successor's processes, so their start counted toward the command's 10 s.
 With eight copies on one core, seven failed there, and in one that was examined the servers took 26 s to listen. The test now reads a migrated record first.
+
+That removes only the race. With four copies on one core, three still failed at the `put`: in the one examined, the successor served, and then its replicas lost their leader repeatedly and shed requests. No timeout was changed for that.
