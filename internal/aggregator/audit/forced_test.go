@@ -337,3 +337,40 @@ func TestForcedCopyReplacesTwoUnchainedPutsThatTheProviderHasKept(t *testing.T) 
 	}
 	testutil.ExpectFailure(t, err)
 }
+
+// checkPutIsNotSaved appends a put of p0 whose revocation is due, and runs two epochs. The log grows in each block if isLogGrowing is set.
+func (c *cluster) checkPutIsNotSaved(isLogGrowing bool) error {
+	for _, m := range c.members {
+		c.forceDeletion(m, c.signForcedDeletion("owner", protocol.RegistrationPrefix+"p0", 1000))
+	}
+	c.runCosignedBlocks(12, isLogGrowing)
+	c.requireSuspension(c.members[0], audit.SuspensionWriteWithheld)
+	size := c.server.AppendTick(protocol.Hash{}).Size
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("stolen")))
+	c.runCosignedBlocks(2*c.genesis.Ledger.EpochBlocks, isLogGrowing)
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
+		return fmt.Errorf("the saved size is %d; expected at most %d, before the put", saved.Size, size)
+	}
+	return nil
+}
+
+func TestPutDuringAWithheldRevocationIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.requireNoError(c.checkPutIsNotSaved(true))
+}
+
+func TestPutOfAnIdleLogDuringAWithheldRevocationIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.requireNoError(c.checkPutIsNotSaved(false))
+	if verdicts, _ := c.listFinalRecords(); !slices.ContainsFunc(verdicts, func(verdict *protocol.Verdict) bool { return verdict.Reason == protocol.ReasonWriteWithheld }) {
+		t.Errorf("verdicts are %+v; expected one with write_withheld", verdicts)
+	}
+}
+
+func TestPutBehindABacklogDuringAWithheldRevocationIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	for _, m := range c.members {
+		m.log.status.HasBacklog = true
+	}
+	testutil.ExpectFailure(t, c.checkPutIsNotSaved(true))
+}

@@ -40,7 +40,7 @@ func (c *Core) findOmission() omission {
 		return omission{reason: protocol.ReasonViewUnresolved}
 	case slices.ContainsFunc(c.tip.ListUnresolvedViews(epoch), func(view protocol.Checkpoint) bool { return !c.isViewArchived(view) }):
 		return omission{reason: protocol.ReasonViewUnresolved}
-	case c.isWriteWithheld():
+	case c.isWriteWithheld() || c.isCommittedBeyondDeletion(requiredSize):
 		return omission{reason: protocol.ReasonWriteWithheld}
 	}
 	// Without another branch, slow peers will cosign the head too, and it then becomes due.

@@ -43,8 +43,12 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	held := c.findCommitmentWithin(min(c.log.Size, c.log.ValuesSize))
 	proofs, omitsValues := append(c.listMissingProofs(), c.listMissingCheckpoint()...), c.log.OmitsValues && c.tip.HasRulesVersion(3)
 	missing = append(missing, proofs...)
-	if held.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
-		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &held, OmitsValues: omitsValues}})
+	savable := c.findSavableCommitment(held)
+	if savable.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
+		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &savable, OmitsValues: omitsValues}})
+	}
+	if !c.log.HasBacklog { // An ok report saves its commitment too. A backlog may contain the deletion.
+		held = savable
 	}
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
 		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize &&
@@ -60,6 +64,23 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Overdue: &report}})
 	}
 	return missing
+}
+
+// findSavableCommitment returns held, or an earlier commitment without the entries that follow a due deletion.
+// Clients take a saved write for confirmed, and a migration keeps it.
+func (c *Core) findSavableCommitment(held protocol.TreeHead) protocol.TreeHead {
+	for _, deletion := range c.forced.pending {
+		if deletion.isValid && c.nowMillis >= deletion.dueMillis && deletion.withheldSize < held.Size && !c.suspension.isRetired {
+			held = c.findCommitmentWithin(deletion.withheldSize)
+		}
+	}
+	return held
+}
+
+// isCommittedBeyondDeletion reports whether the replayed commitments reach requiredSize only with entries that follow a due deletion.
+func (c *Core) isCommittedBeyondDeletion(requiredSize uint64) bool {
+	replayed := c.findCommitmentWithin(c.log.Size)
+	return c.cosigner.hasCaughtUp && !c.log.HasBacklog && replayed.Size >= requiredSize && c.findSavableCommitment(replayed).Size < requiredSize
 }
 
 // getProvidedSize returns the size up to which the server withholds neither entries nor values from this node.
