@@ -55,7 +55,7 @@ One Node.js client with a `MemoryStore` wrote one key for 8 s under `require`, w
 | Up to 6 requests of up to 64 writes | 648 failed. Each transaction copied every waiting call for its undo, which took 8 of 24 s of the main thread |
 | A call or task is copied only when it changes | None failed in two runs, with medians of 389 and 333 ms, and about 5 ms of CPU for each write |
 
-A call with its own `signal` has no known deadline, so the outbox could not shed a backlog of writes that are not chained. Each call then reached the head of its queue with no time left. The driver now takes the longest of the key's last three aborted calls as the timeout, until the backlog ends.
+A call with its own `signal` has no known deadline, so the outbox could not shed a backlog of writes that are not chained. Each call then reached the head of its queue with no time left. The driver now takes the longest of the key's last three calls that timed out as the timeout, until the backlog ends.
 A call with a longer timeout can be shed by that estimate. Its error then says that it was not written.
 
 ## What the model found

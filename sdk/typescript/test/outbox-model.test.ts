@@ -776,5 +776,22 @@ test("the chained writes of a busy key share requests", (context) =>
     assert.ok(sends.mock.callCount() < 50, `100 writes took ${sends.mock.callCount()} requests`);
   }));
 
+test("canceled calls do not shed a call with a long timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key } = openHealthyModel();
+    provider.writeDelayMs = 1000;
+    const mutation = { key, value: undefined, expectedVersion: undefined };
+    const runCall = (abortMs?: number) => {
+      const controller = new AbortController();
+      if (abortMs) void sleep(abortMs).then(() => controller.abort());
+      const apply = (scope: Scope) => tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, mutation);
+      return isFulfilled(tab.scope.run(apply, { signal: controller.signal }));
+    };
+    await runCall();
+    const kept = Array.from({ length: 5 }, () => runCall());
+    await Promise.all([runCall(3500), runCall(3500), runCall(3500)]);
+    assert.deepEqual(await Promise.all([...kept, runCall(), runCall(), runCall()]), Array(8).fill(true));
+  }));
+
 test("the backlog of a key ends with its cause if the calls have signals", (context) =>
   runInVirtualTime(context, () => checkRecoveryFromBacklog(false)));

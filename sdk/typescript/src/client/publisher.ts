@@ -163,7 +163,7 @@ export class Publisher {
         await (request ? sender.performRequest(writeCall, request) : sender.waitForWakeup(call.scope, () => !!coreCall.isWoken, wakeAt));
       }
     } catch (error) {
-      if (call.scope.signal.aborted && !call.scope.deadline) sender.signalTimeouts.recordAbort(coreCall);
+      if (call.scope.signal.aborted && !call.scope.deadline) sender.signalTimeouts.recordAbort(coreCall, call.scope.signal);
       const endCall = (core: Outbox) => {
         const [task] = coreCall.tasks;
         progress.isStoreCurrent = true;
