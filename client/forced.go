@@ -39,6 +39,8 @@ type enforcer struct {
 	isSuperseded, hasSent bool
 	// isResent says that the deletion is from the store, and has no call.
 	isResent bool
+	// isOnlyForm says that the call has ended before the outbox signed the ordinary deletion.
+	isOnlyForm bool
 
 	deletion enforcement.Deletion
 	// sentVersion is that of the latest forced deletion that the outbox knows.
@@ -83,7 +85,7 @@ func (c *Client) submitAndEnforce(ctx context.Context, mutations []outbox.Mutati
 	}
 	ctx, cancel = withDefaultTimeout(ctx)
 	defer cancel()
-	runAll(func(index int, e *enforcer) { results[index].Err = c.finishEnforcer(ctx, e, results[index].Err) })
+	runAll(func(index int, e *enforcer) { results[index].Err = c.finishEnforcer(ctx, e, &results[index]) })
 	return results, cause
 }
 
@@ -103,7 +105,7 @@ func (c *Client) registerEnforcers(ctx context.Context, mutations []outbox.Mutat
 				c.outbox.enforcers[mutation.Key] = append(running, enforcers[index])
 			} else if !mutation.ValueHash.IsZero() {
 				pending, found := o.FindLastPending(mutation.Key)
-				isDoubtful := len(running) == 0 && found && pending.Write.Tombstone
+				isDoubtful := (len(running) == 0 && found && pending.Write.Tombstone) || o.unsignedDeletions[mutation.Key] != nil
 				for _, e := range running {
 					e.isSuperseded, isDoubtful = e.isSuperseded || !e.hasSent, isDoubtful || e.hasSent || e.isResent
 				}
@@ -128,6 +130,9 @@ func (c *Client) unregisterEnforcers(enforcers map[int]*enforcer) {
 	defer c.mutex.Unlock()
 	for _, e := range enforcers {
 		key := e.mutation.Key
+		if e.isOnlyForm && e.hasSent && e.deletion.State != enforcement.Finished {
+			c.outbox.unsignedDeletions[key] = e
+		}
 		if c.outbox.enforcers[key] = slices.DeleteFunc(c.outbox.enforcers[key], func(other *enforcer) bool { return other == e }); len(c.outbox.enforcers[key]) == 0 {
 			delete(c.outbox.enforcers, key)
 		}
@@ -138,6 +143,9 @@ func (c *Client) unregisterEnforcers(enforcers map[int]*enforcer) {
 func (c *Client) awaitForcedDeletion(ctx context.Context, key string) error {
 	ctx, cancel := withDefaultTimeout(ctx)
 	defer cancel()
+	c.mutex.Lock()
+	unsigned := c.outbox.unsignedDeletions[key]
+	c.mutex.Unlock()
 	for {
 		cosigners := c.network.current.Load().status.Load().ListCosigners()[0]
 		quorum, request := cosigners.Group.Quorum(), &protocol.ForceRequest{Log: cosigners.Log.ID, Nonce: protocol.GenerateHash(), Key: key}
@@ -145,6 +153,11 @@ func (c *Client) awaitForcedDeletion(ctx context.Context, key string) error {
 			return len(responses) >= quorum && !enforcement.IsPending(responses, quorum)
 		})
 		if !enforcement.IsPending(responses, quorum) && ctx.Err() == nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if c.outbox.unsignedDeletions[key] == unsigned && len(responses) >= quorum {
+				delete(c.outbox.unsignedDeletions, key)
+			}
 			return nil
 		} else if wait.Sleep(ctx, forceRetryInterval) != nil {
 			return fmt.Errorf("%w: nothing was written, because an earlier deletion of key %q could replace it", ErrDeletionPending, key)
@@ -173,7 +186,7 @@ func (c *Client) runEnforcer(ctx context.Context, e *enforcer, target enforcemen
 		if e.deletion.Log != log.Log {
 			e.deletion = enforcement.Deletion{
 				Log: log.Log, Key: e.mutation.Key, SigningKey: c.options.SigningKey, IsOwner: c.checkOwnershipAtMembers(ctx),
-				IsResent: e.isResent, OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
+				IsResent: e.isResent, IsOnlyForm: e.isOnlyForm, OperationID: e.mutation.OperationID, Random: rand.New(rand.NewChaCha8(protocol.GenerateHash())),
 			}
 		}
 		ordinary, isStopped := c.prepareForceRound(e)
@@ -235,15 +248,24 @@ func (c *Client) enforceStoredDeletions() {
 	}
 }
 
-// finishEnforcer takes the error of the ordinary deletion, and returns that of the call.
-func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, err error) error {
+// finishEnforcer takes the result of the ordinary deletion, and returns the error of the call.
+func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, result *outbox.Result) error {
+	err, wasAcknowledged := result.Err, e.deletion.State == enforcement.Acknowledged
 	if err == nil || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrClosed) {
 		return err
+	}
+	// Nothing will resend an unsigned deletion or raise its limit, so the copy without one may outlast ctx by a round.
+	if e.isOnlyForm = result.State == ""; e.isOnlyForm {
+		if e.deletion.AbandonOrdinary(); e.hasSent && ctx.Err() != nil {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), c.network.roundTrip.ExtendTimeout(callCommitGrace))
+			defer cancel()
+		}
 	}
 	switch c.offerDeletion(ctx, e, maxFinalForceRounds); {
 	case !e.hasSent:
 		return err
-	case e.deletion.State == enforcement.Signed:
+	case e.deletion.State == enforcement.Signed && !wasAcknowledged:
 		return fmt.Errorf("%w: some aggregators may hold the deletion: %w", ErrUnknownOutcome, err)
 	}
 	return fmt.Errorf("%w: %w", ErrDeletionForced, err)

@@ -21,7 +21,9 @@ type outboxDriver struct {
 	lastCallID outbox.CallID
 	// enforcers has those of the running deletions, by key.
 	enforcers map[string][]*enforcer
-	turns     turnQueues
+	// unsignedDeletions has, by key, the enforcer of an ended call whose forced deletion is not in the outbox and may not have applied.
+	unsignedDeletions map[string]*enforcer
+	turns             turnQueues
 	// enforcerSlots has an element for each enforcer that counts against maxActiveEnforcers.
 	enforcerSlots chan struct{}
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
@@ -54,7 +56,10 @@ func (c *Client) createOutbox() {
 	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
-	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, enforcers: map[string][]*enforcer{}, turns: turnQueues{}, uptimeOrigin: c.readUptimeOrigin()}
+	c.outbox = &outboxDriver{
+		Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, turns: turnQueues{}, uptimeOrigin: c.readUptimeOrigin(),
+		enforcers: map[string][]*enforcer{}, unsignedDeletions: map[string]*enforcer{},
+	}
 	c.outbox.enforcerSlots = make(chan struct{}, maxActiveEnforcers)
 }
 

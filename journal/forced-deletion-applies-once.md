@@ -3,7 +3,7 @@
 **Problem.** The ordinary deletion O could apply, another client could write P above it, and the forced copy F then removed P. F was valid over any lower version, so that it could skip the puts that a provider has kept.
 
 **What no rule can do.** A provider that holds a put X with O's version and an unchained put Y with the next can append O, Y or X, Y. Both leave the same record. So F removes a write above O, or Y defeats F.
-Y defeats an unforced deletion too, if the provider just confirms O and then appends Y. An honest client never has X and Y in flight unless Y names X as its predecessor, and a chained Y cannot follow O.
+Y defeats an unforced deletion too, if the provider just confirms O and then appends Y. An honest client never has X and Y in flight unless Y names X as its predecessor, and a chained Y cannot follow O. But [an unconfirmed receipt of X](bug-forced-deletion-gaps.md) also lets it sign Y.
 
 **Rule.** A chained write signs `chain_depth`, the number of consecutive puts below it that its predecessor pins. F signs `max_chain_start`, below which O has no version.
 F may replace a record unless that has F's operation ID, or its version minus its depth exceeds `max_chain_start`. Otherwise every version that O could have is free or pinned to a put.

@@ -16,7 +16,9 @@ A read that starts after the 5 s has its tick beyond everything that f + 1 hones
 
 The server still refuses the calls that it held during its suspension, because a read under `background` has no confirmation.
 
-**Limit.** A member that loses its disk after the deletion has applied forgets the size. A read would have to stay open across that, or across a handover.
+A member that is new or has lost its disk [takes the size from its peers](bug-forced-deletion-gaps.md).
+
+**Limit.** The server's filter does not cover reports. A client takes the largest claim in the members' answers, although a quorum without the faulty member would suffice.
 
 ## Migration
 

@@ -39,6 +39,8 @@ type Deletion struct {
 	Random      *rand.Rand
 	// IsResent says that the call has ended, so the deletion must not replace a record that the outbox does not know.
 	IsResent bool
+	// IsOnlyForm says that the ordinary deletion was never signed and never will be, so the forced one needs no limit.
+	IsOnlyForm bool
 
 	State State
 	// write is nil until it is first signed. Its version then stays, so that at most one of its copies applies.
@@ -55,6 +57,15 @@ type Ordinary struct {
 
 // GetVersion returns the version of the forced deletion, or 0 if that is not signed.
 func (d *Deletion) GetVersion() uint64 { return d.write.GetVersion() }
+
+// AbandonOrdinary sets IsOnlyForm, and signs an unfinished deletion again without its limit.
+func (d *Deletion) AbandonOrdinary() {
+	if d.IsOnlyForm = true; d.write != nil && d.State != Finished {
+		d.write, d.State = new(*d.write), Signed
+		d.write.MaxChainStart = 0
+		d.Log.SignBoundWrite(d.write, d.SigningKey)
+	}
+}
 
 // NewRequest returns the next request.
 func (d *Deletion) NewRequest(nonce protocol.Hash, ordinary Ordinary) *protocol.ForceRequest {
@@ -137,6 +148,9 @@ func (d *Deletion) signWrite(responses []protocol.ForceResponse, quorum int) (is
 	})
 	if write.MaxChainStart = max(passedVersion, d.requested.KnownVersion) + 1; d.write != nil {
 		write.MaxChainStart = max(write.MaxChainStart, d.write.MaxChainStart)
+	}
+	if d.IsOnlyForm {
+		write.MaxChainStart = 0
 	}
 	if !d.IsOwner {
 		write.RegistrationVersion = selectClaim(func(r *protocol.ForceResponse) uint64 { return r.RegistrationVersion })

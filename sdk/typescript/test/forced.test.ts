@@ -4,6 +4,8 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { DeletionForcedError, DeletionPendingError, MemoryStore, UnknownOutcomeError } from "../src/index.js";
 import { concatBytes } from "../src/protocol/bytes.js";
+import { decode } from "../src/protocol/codec.js";
+import { ForceRequest } from "../src/protocol/forced.js";
 import { followsVersion, holdsVersion, MAX_FORCED_SKIP, mayRepeatOperation, type Write } from "../src/protocol/write.js";
 import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet } from "./devnet.js";
@@ -82,6 +84,27 @@ test("a deletion that only the aggregators got is not reported as pending", asyn
   assert.equal(error.write.state, "superseded");
   await assert.rejects(writer.waitForWrite(error.write, "saved"), UnknownOutcomeError);
   assert.equal((await other.get("demo/unsigned")).found, false);
+});
+
+test("an unsigned deletion is forced without a limit, and a later put waits for it", async (context) => {
+  let isBlocked = true;
+  const limits: (number | undefined)[] = [];
+  const transport = interceptRequests((request, forward) => {
+    const deletion = request.url.endsWith("/v1/force") && decode(ForceRequest, request.body).deletion;
+    if (deletion) limits.push(deletion.maxChainStart);
+    return isBlocked && devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward();
+  });
+  const [writer, other] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
+  await other.put("demo/unlimited", "stolen");
+  const censorship = devnet.injectFault("censor-write", "--key", "demo/unlimited", "--duration", "9s");
+  await sleep(1500); // The command prints nothing when the fault starts.
+  await assert.rejects(writer.delete("demo/unlimited", { signal: AbortSignal.timeout(4000) }), DeletionForcedError);
+  isBlocked = false;
+  await assert.rejects(writer.put("demo/unlimited", "early", { signal: AbortSignal.timeout(1000) }), DeletionPendingError);
+  assert.deepEqual([limits[0], limits.at(-1)], [2, undefined]);
+  await censorship;
+  const { version } = await writer.put("demo/unlimited", "new");
+  assert.ok(version > MAX_FORCED_SKIP / 4, `version is ${version}`);
 });
 
 test("a censored deletion stops confirmations, and a later put waits for it", async (context) => {

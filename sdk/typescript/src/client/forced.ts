@@ -24,6 +24,8 @@ const RETRY_INTERVAL_MS = 250;
 const ACKNOWLEDGED_POLL_INTERVAL_MS = 1000;
 /** Bounds the enforcement after the ordinary deletion has failed: a query and a submission for two configurations. */
 const MAX_FINAL_ROUNDS = 4;
+/** Is the time that a call may outlast its timeout to offer a deletion without a limit, besides its round trips. */
+const FINAL_ROUND_GRACE_MS = 250;
 /** Bounds the deletions on offer to the members, besides revocations. A member takes only 64 of a publisher in 4 s. */
 const MAX_ACTIVE_ENFORCEMENTS = 16;
 
@@ -36,6 +38,8 @@ interface Enforcement {
   sentVersion?: number;
   /** The deletion is from the store and has no call, so it must not replace a record that has taken its version. */
   isResent?: boolean;
+  /** The call has ended before the outbox signed the ordinary deletion, so the forced one needs no limit. */
+  isOnlyForm?: boolean;
   /** Selects among the configuration in force and the scheduled ones. */
   failureCount: number;
   /** The version of `write` stays when it is signed again, so that at most one copy applies. */
@@ -59,6 +63,8 @@ function isPending(responses: ForceResponse[], quorum: number): boolean {
 export class DeletionForcer {
   readonly #running = new Set<Enforcement>();
   readonly #slots = new Semaphore(MAX_ACTIVE_ENFORCEMENTS);
+  /** Has, by key, the forced deletion of an ended call that is not in the outbox and may not have applied. */
+  readonly #unsignedDeletions = new Map<string, Enforcement>();
   #lastForced: ForcedKey = {};
 
   constructor(
@@ -80,16 +86,19 @@ export class DeletionForcer {
       return await this.context.scope.run((running) => (runDetached(runLate(running)), ordinary));
     } catch (error) {
       if (hasCode(error, "unauthorized") || hasCode(error, "closed")) throw error;
-      await this.#offerDeletion(scope, enforcement, MAX_FINAL_ROUNDS).catch(() => undefined); // `error` is the cause.
-      const { write } = enforcement.progress;
+      const wasAcknowledged = isAcknowledged();
+      enforcement.isOnlyForm = !(error instanceof UnknownOutcomeError) && !this.outbox.core.writesById.has(operationId);
+      await this.#makeFinalRounds(scope, enforcement).catch(() => undefined); // `error` is the cause.
+      const { write, isFinished } = enforcement.progress;
       if (!enforcement.sentVersion || !write) throw error;
+      if (enforcement.isOnlyForm && !isFinished) this.#unsignedDeletions.set(key, enforcement);
       // The outbox lacks a deletion that it never signed, so it neither resends that nor learns its outcome.
       const status: WriteStatus =
         error instanceof UnknownOutcomeError
           ? error.write
           : { key, version: write.version, state: "superseded", valueHash: ZERO_HASH, operationId, receipt: undefined, confirmed: false };
       const cause = error instanceof UnknownOutcomeError ? error.cause : error;
-      throw isAcknowledged() ? new DeletionForcedError(status, cause) : new UnknownOutcomeError(status, cause);
+      throw wasAcknowledged || isAcknowledged() ? new DeletionForcedError(status, cause) : new UnknownOutcomeError(status, cause);
     } finally {
       this.#running.delete(enforcement);
     }
@@ -121,13 +130,34 @@ export class DeletionForcer {
     const earlier = this.#lastForced;
     return async (scope) => {
       const followsDeletion = this.outbox.core.queues.get(key)?.pendingWrites.at(-1)?.write.tombstone;
-      const isDoubtful = running.length > 0 ? running.some(({ sentVersion, isResent }) => sentVersion ?? isResent) : followsDeletion;
+      const unsigned = this.#unsignedDeletions.get(key);
+      const isDoubtful =
+        unsigned ?? (running.length > 0 ? running.some(({ sentVersion, isResent }) => sentVersion ?? isResent) : followsDeletion);
       const isDenied: IsDecided = (responses, quorum) => responses.length >= quorum && !isPending(responses, quorum);
       const query = { key, version: 0, operationId: "00".repeat(16), deletion: undefined };
-      while (isDoubtful && isPending(...(await this.#askMembers(scope, 0, query, isDenied))))
+      while (isDoubtful) {
+        const answer = await this.#askMembers(scope, 0, query, isDenied);
+        if (isDenied(...answer) && this.#unsignedDeletions.get(key) === unsigned) this.#unsignedDeletions.delete(key);
+        if (!isPending(...answer)) break;
         await scope.sleep(RETRY_INTERVAL_MS).catch(() => Promise.reject(new DeletionPendingError(key)));
+      }
       for (let later = earlier.next; later; later = later.next) if (later.key === key) throw createForcedOrderError(key);
     };
+  }
+
+  /** Nothing will resend an unsigned deletion or raise its limit, so the copy without one may outlast `scope` by a round. */
+  #makeFinalRounds(scope: Scope, enforcement: Enforcement): Promise<void> {
+    const { network, options } = this.context;
+    const { progress } = enforcement;
+    const offerDeletion = async (offering: Scope) => {
+      if (enforcement.isOnlyForm && options.signer && progress.write && !progress.isFinished && progress.logId === network.log.id) {
+        progress.write = await offering.wait(signWrite(options.signer, network.log, { ...progress.write, maxChainStart: 0 }));
+        progress.isAcknowledged = false;
+      }
+      await this.#offerDeletion(offering, enforcement, MAX_FINAL_ROUNDS);
+    };
+    if (!enforcement.isOnlyForm || !enforcement.sentVersion || !scope.signal.aborted) return offerDeletion(scope);
+    return this.context.scope.run(offerDeletion, { timeoutMs: network.nodes.roundTrip.extendTimeout(FINAL_ROUND_GRACE_MS) });
   }
 
   /** Waits for a slot, and makes rounds until the members have acknowledged the deletion. */
@@ -193,12 +223,8 @@ export class DeletionForcer {
   }
 
   /** Takes each number from the (f+1)th largest claim, which lies between two honest ones. */
-  async #signDeletion(
-    { key, operationId, progress, isResent }: Enforcement,
-    responses: ForceResponse[],
-    quorum: number,
-    knownVersion: number,
-  ): Promise<void> {
+  async #signDeletion(enforcement: Enforcement, responses: ForceResponse[], quorum: number, knownVersion: number): Promise<void> {
+    const { key, operationId, progress, isResent, isOnlyForm } = enforcement;
     const { network, options } = this.context;
     const selectClaim = (name: "version" | "registrationVersion" | "writeNonce", claims = responses) =>
       getElement(
@@ -219,14 +245,14 @@ export class DeletionForcer {
       version: progress.write?.version ?? Math.min(selectClaim("version") + skip, Number.MAX_SAFE_INTEGER),
       tombstone: true,
       forced: true,
-      maxChainStart: Math.max(passedVersion + 1, knownVersion + 1, progress.write?.maxChainStart ?? 0),
+      maxChainStart: isOnlyForm ? 0 : Math.max(passedVersion + 1, knownVersion + 1, progress.write?.maxChainStart ?? 0),
       binding,
       valueHash: ZERO_HASH,
       registrationVersion: this.outbox.core.isOwner ? 0 : selectClaim("registrationVersion"),
       operationId,
       signer: this.outbox.core.signerKey ?? ZERO_HASH,
     });
-    if (signed.version !== (progress.write ?? signed).version) return; // An abandoned round has signed meanwhile.
+    if (signed.version !== (progress.write ?? signed).version || isOnlyForm !== enforcement.isOnlyForm) return; // This round was abandoned.
     progress.isAcknowledged &&= signed.signature === progress.write?.signature;
     progress.write = signed;
   }
