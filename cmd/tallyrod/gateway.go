@@ -81,7 +81,6 @@ func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	}
 	monitoringOptions := *flags.listenOptions
 	monitoringOptions.Address, flags.listenOptions.DrainTimeout = flags.monitoringAddress, gatewayDrainTimeout
-	flags.listenOptions.ServesDirectly = true
 	server, err := webserver.Listen(*flags.listenOptions)
 	if err != nil {
 		return newUsageError("--listen: %w", err)

@@ -79,12 +79,11 @@ func NewHandler(reader Client, ledgerID protocol.Hash, keyPrefix string, logger 
 
 // ServeHTTP implements http.Handler.
 func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	if request.Method == http.MethodGet || request.Method == http.MethodHead {
-		h.serveKey(writer, request)
-		return
-	}
-	header := startHeader(writer)
+	header := writer.Header()
+	addFields(header, commonFields)
 	switch request.Method {
+	case http.MethodGet, http.MethodHead:
+		h.serveKey(writer, request)
 	case http.MethodOptions:
 		header.Set("Allow", allowedMethods)
 		header.Set("Access-Control-Allow-Methods", allowedMethods)
@@ -97,23 +96,14 @@ func (h *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 }
 
-// startHeader begins every response. It follows the read, so that a waiting request holds no header.
-func startHeader(writer http.ResponseWriter) http.Header {
-	header := writer.Header()
-	addFields(header, commonFields)
-	return header
-}
-
 func (h *Handler) serveKey(writer http.ResponseWriter, request *http.Request) {
-	path := strings.TrimPrefix(request.URL.Path, "/")
+	header, path := writer.Header(), strings.TrimPrefix(request.URL.Path, "/")
 	key := h.keyPrefix + path
 	if err := protocol.ValidateKey(key); err != nil && key != "" {
-		startHeader(writer)
 		http.Error(writer, err.Error(), http.StatusBadRequest)
 		return
 	}
 	item, needsSlash, err := h.readPath(request.Context(), path)
-	header := startHeader(writer)
 	if err != nil {
 		h.writeFailure(writer, request, err)
 		return

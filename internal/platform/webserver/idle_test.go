@@ -10,11 +10,7 @@ import (
 )
 
 func TestIdleConnectionsExcludeNoNewClient(t *testing.T) {
-	runInBothModes(t, checkIdleConnectionsExcludeNoNewClient)
-}
-
-func checkIdleConnectionsExcludeNoNewClient(t *testing.T, servesDirectly bool) {
-	server, err := Listen(Options{Address: "127.0.0.1:0", ServesDirectly: servesDirectly})
+	server, err := Listen(Options{Address: "127.0.0.1:0"})
 	testutil.RequireNoError(t, err)
 	server.connectionLimit = 4
 	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error {

@@ -35,9 +35,6 @@ type Options struct {
 	CertificateFile, KeyFile string
 	// DrainTimeout is how long responses may continue after Serve's context ends. The default is shutdownTimeout.
 	DrainTimeout time.Duration
-	// ServesDirectly answers plain HTTP/1.1 reads without net/http, which saves CPU time (journal/gateway-speed.md). It is off by default
-	// because the handler then cannot flush, and gets no RemoteAddr, TLS state or sniffed Content-Type; turn it on if it needs none.
-	ServesDirectly bool
 }
 
 // Server is a bound port.
@@ -49,7 +46,6 @@ type Server struct {
 	tlsConfig       *tls.Config
 	connectionLimit int
 	drainTimeout    time.Duration
-	servesDirectly  bool
 }
 
 // Listen binds options.Address. Without a certificate it must be a loopback address.
@@ -58,17 +54,14 @@ func Listen(options Options) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen address %q: expected host:port", options.Address)
 	}
-	server := &Server{connectionLimit: min(maxConnections, inbound.GetConnectionLimit()), drainTimeout: cmp.Or(options.DrainTimeout, shutdownTimeout), servesDirectly: options.ServesDirectly}
+	server := &Server{connectionLimit: min(maxConnections, inbound.GetConnectionLimit()), drainTimeout: cmp.Or(options.DrainTimeout, shutdownTimeout)}
 	if options.CertificateFile != "" || options.KeyFile != "" {
 		getCertificate, err := inbound.LoadCertificate(options.CertificateFile, options.KeyFile, slog.Default())
 		if err != nil {
 			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
 		}
 		server.Certificates = []inbound.CertificateSource{getCertificate}
-		server.tlsConfig = &tls.Config{
-			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil },
-			NextProtos:     []string{framing.ProtocolHTTP2, "http/1.1"},
-		}
+		server.tlsConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
 	} else if !framing.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)
 	}
@@ -93,22 +86,20 @@ func (s *Server) Close() { _ = s.listener.Close() }
 
 // Serve serves handler until ctx ends, and then gives running requests Options.DrainTimeout to finish.
 func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
-	onConnState := newIdleEvictor(s.connectionLimit)
 	server := &http.Server{
-		Handler: limitRequests(handler), ConnContext: addConnToContext, TLSConfig: s.tlsConfig.Clone(), MaxHeaderBytes: maxHeaderBytes,
-		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, ConnState: onConnState,
+		Handler: limitRequests(handler), ConnContext: addConnToContext, TLSConfig: s.tlsConfig, MaxHeaderBytes: maxHeaderBytes,
+		ReadTimeout: readTimeout, WriteTimeout: writeTimeout, ConnState: newIdleEvictor(s.connectionLimit),
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
 	}
 	inbound.SetIdleTimeout(server, idleTimeout)
 	failure, listener := make(chan error, 1), netutil.LimitListener(s.listener, s.connectionLimit)
-	var direct *directListener
-	if s.servesDirectly {
-		direct = startDirectListener(listener, s.tlsConfig, server.Handler, onConnState)
-		listener = direct
-	} else if s.tlsConfig != nil {
-		listener = tls.NewListener(listener, s.tlsConfig)
-	}
-	go func() { failure <- server.Serve(listener) }()
+	go func() {
+		if s.tlsConfig != nil {
+			failure <- server.ServeTLS(listener, "", "")
+		} else {
+			failure <- server.Serve(listener)
+		}
+	}()
 	select {
 	case err := <-failure:
 		return err
@@ -116,9 +107,6 @@ func (s *Server) Serve(ctx context.Context, handler http.Handler) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.drainTimeout)
 	defer cancel()
-	if direct != nil {
-		defer direct.drainConns(ctx)
-	}
 	if err := server.Shutdown(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}

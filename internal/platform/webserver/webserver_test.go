@@ -26,9 +26,7 @@ func TestPlaintextNeedsLoopback(t *testing.T) {
 	}
 }
 
-func TestTLS(t *testing.T) { runInBothModes(t, checkTLS) }
-
-func checkTLS(t *testing.T, servesDirectly bool) {
+func TestTLS(t *testing.T) {
 	// It supplies a certificate for 127.0.0.1 and a client that trusts it.
 	issuer := httptest.NewTLSServer(http.NotFoundHandler())
 	defer issuer.Close()
@@ -37,26 +35,16 @@ func checkTLS(t *testing.T, servesDirectly bool) {
 	testutil.RequireNoError(t, err)
 	content := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Certificate[0]}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	server, err := Listen(Options{Address: "127.0.0.1:0", CertificateFile: path, KeyFile: path, ServesDirectly: servesDirectly})
+	server, err := Listen(Options{Address: "127.0.0.1:0", CertificateFile: path, KeyFile: path})
 	testutil.RequireNoError(t, err)
 	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error {
 		return server.Serve(ctx, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusAccepted) }))
 	})
-	for _, test := range []struct {
-		method       string
-		majorVersion int
-	}{{http.MethodGet, 1}, {http.MethodPost, 1}, {http.MethodGet, 2}} {
-		transport := issuer.Client().Transport.(*http.Transport).Clone()
-		transport.ForceAttemptHTTP2, transport.TLSNextProto = test.majorVersion == 2, nil
-		defer transport.CloseIdleConnections()
-		request, err := http.NewRequestWithContext(t.Context(), test.method, server.GetURL(), nil)
-		testutil.RequireNoError(t, err)
-		response, err := transport.RoundTrip(request)
-		testutil.RequireNoError(t, err)
-		defer response.Body.Close()
-		if response.StatusCode != http.StatusAccepted || response.TLS == nil || response.ProtoMajor != test.majorVersion {
-			t.Errorf("%+v: response has status %d, protocol %s and TLS state %v", test, response.StatusCode, response.Proto, response.TLS)
-		}
+	response, err := issuer.Client().Get(server.GetURL())
+	testutil.RequireNoError(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusAccepted || response.TLS == nil {
+		t.Errorf("response has status %d and TLS state %v", response.StatusCode, response.TLS)
 	}
 }
 
