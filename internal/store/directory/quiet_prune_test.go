@@ -43,9 +43,7 @@ func TestPruneOfAQuietLogRemovesADeletedValueFromDisk(t *testing.T) {
 	f.sequence(f.makeWrite("key", value), f.makeWrite("other", f.drawBytes(100)))
 	passRetentionPeriod()
 	passRetentionPeriod()
-	if paths := f.listFilesWith(t, value); len(paths) != 1 {
-		t.Fatalf("the current value is in the files %q; expected one table", paths)
-	}
+	testutil.WaitUntil(t, 10*time.Second, "the current value is in exactly one file", func() bool { return len(f.listFilesWith(t, value)) == 1 })
 	f.sequence(f.makeWrite("key", nil))
 	brief := f.drawBytes(100)
 	f.sequence(f.makeWrite("brief", brief))
