@@ -12,7 +12,7 @@
 
 **Cause.** From the cheat on, no response is confirmed, so each call also performs the confirmation steps. That takes about 0.6 s in the passing run. In two histories from the second row it took 5 to 10 s, and every failed call started after the cheat. `G1`, which the test is about, passed in all seven runs.
 
-**Still open.** The test needs about 2 free cores. Its workload and limits are unchanged.
+**Still open.** The test needs about 2 free cores. Its workload and limits are unchanged. A [later check](checks-before-0.4.md#failures-on-starved-cores) traced the late verdicts.
 
 **Cost.** None.
 
