@@ -23,3 +23,51 @@ An observer copies the log and reads every ledger record from every validator. A
 
 The checker is Python and imports nothing of the product. It recomputes the log's Merkle roots, and takes the log as the witness of linearizability: each result must equal the log's state at its head, and the positions must respect real time.
 A second check uses only versions and times, so it also covers the gateway, the fallback and a migration. The recorder uses the product's decoders and its verification of finality proofs, and `tallyrod verify` judges the evidence.
+
+It makes 34 checks. To show that it can fail, each run also plants 36 violations in its own records, one at a time and at least one for each check.
+
+## Runs
+
+One shared 32-core machine ran all procedures, three or six at a time, at a few hundred results a second each. A result is one key that a call read or wrote.
+
+| Commit | Procedures passed | Results, and TypeScript's among them | Longest time to a verdict | Cheat to final conviction, with a fork | Planted violations found |
+| --- | --- | --- | --- | --- | --- |
+| `4b4fe35b` | 7 of 10 | 247,076; 31,214 | 69.3 s | 12.1 s | 24 of 36 |
+| `898f6243` | 10 of 10 | 291,143; 34,176 | 55.0 s | 12.1 s | 36 of 36 |
+| `df16428b` | 10 of 10 | 249,417; 34,396 | 49.9 s | 12.2 s | 36 of 36 |
+
+The time to a verdict omits ledger outages, stopped validators' slots, withheld deletions and the time without a quorum of aggregators. No run had a stale confirmed read, a lost confirmed write, a changed verdict or a conviction of an honest provider. No epoch took more than 226 ledger writes.
+Only victims with the policy `background` accepted a stale read, marked as unconfirmed, and a conviction named their key.
+
+**The failed run.** Other programs stalled the disk for minutes, so that reads took seconds without any injected fault. In two procedures, verdicts, outcomes of writes, `Close` or the return of service were late. Those were not examined further, and passed later without such a stall.
+The third ended with a [split log](bug-restore-during-a-slow-replay.md), which was a bug. The records of two of them were too short or sparse for 12 of the planted violations.
+
+Rehearsals on earlier commits found [three kinds of write that stayed pending](bug-writes-that-stayed-pending.md). They also corrected the checker, which had expected more than the manual promises:
+
+- A thief's put that starts during a withheld revocation can apply just before it. The order is linearizable, and `--delete-records` removes such records.
+- An unconfirmed write at a migration may end `superseded`. So may a pending one: 5 to 32 writes did in each migration of the last two runs.
+
+## The promises that the third release weakened
+
+| Promise | Now |
+| --- | --- |
+| `consistent` implies that the aggregators hold the values | True again |
+| Slow links make no honest provider `unverified` | True again, unless it sets `signs_unconfirmed` |
+| An omission has one deadline | True again |
+| Lost voter disks need no migration | True again while the aggregators retain the entries |
+| No rollback reaches the application, also through the gateway | True again under the default policy. The others still remember only so many keys, and a read that misses an unconfirmed write leaves no evidence |
+| A verdict within 2 epochs, without exceptions | Stays weaker, because a verdict needs 2f + 1 members that keep up |
+| Servers restart without the aggregators and the ledger | Stays weaker, because a restart looks like a restore |
+| Few causes of `superseded` and `withdrawn` | Stays weaker, because a pruned entry shows nothing and a signature cannot be revoked |
+| `GetIfChanged` skips values after a migration | Stays weaker, because a version can name another value there. `GetIfValueChanged` does skip them |
+| A read without a deadline is short | Stays weaker, because padding looks like a large value on a slow link |
+| A key rotation on the same hosts is brief | Stays weaker, because an aggregator audits one log |
+
+## Not checked
+
+- Scale: 300,000 clients, 64,000 operations a second, 100,000 attestations at one boundary, 31 validators, and a cost that stays constant over a long history.
+- Cheats other than stale reads on a private branch and refused deletions. That includes reordered or dropped writes, withheld logs, and withheld or forged owner policies.
+- Lying aggregators or validators, several aggregator groups, and `signs_unconfirmed`.
+- Power loss, which drops unsynced writes; full disks, clock steps, slow links and pruning.
+- That an orphaned attestation is reposted. The check sees only that every epoch gets its verdict, and counts each session's attestations without proving their inclusion.
+- The conviction within 10 s without a fork, browsers, phones, cancellation, operation and value proofs, `history`, `watch`, `import`, the mirror, object storage, upgrades, and the limits of input and overload.
