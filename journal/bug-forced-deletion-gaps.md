@@ -10,7 +10,10 @@
 
 **Fix.** A member reports no commitment beyond the size at which a deletion became due. If an epoch needs such a commitment, it reports `write_withheld`. Servers that sign only confirmed heads cannot be accused so, because 2f + 1 members have cosigned each of their commitments.
 
-**Left open.** A member with a backlog still reports `ok`, since the deletion may be in that backlog, and the provider can cause one.
+**Two gaps in that fix.** A member with a backlog must still report `ok`, since the deletion may be in that backlog, and the provider can cause one. A second independent, model-run test also found that a member dropped its limit when it learned of a retirement.
+That precedes the retirement's block, so the migration that should remove the puts could save them first: the saved size went from 25 to 149 in a test of the cores.
+
+In both cases the member now sends `ok` in the form without values. That decides the epoch and saves nothing, and the contract already had it. The limit on `held` no longer ends at a retirement.
 
 ## Two kept puts voided an acknowledged deletion
 

@@ -19,13 +19,16 @@ The ledger ordered policies, but only an honest server made the log follow it. T
 A member suspends at once for a policy that it does not know, and after 5 s for one that the log lacks. Reads from the aggregators leave out the records that follow a withheld policy, and stop altogether for an unknown one.
 There is no `write_withheld` verdict, because a server that is cut off from the validators cannot know the policy. The price is that such a server, or over f such members, stop the confirmations until they reach the ledger again. They now [get the block from other nodes](bug-policy-suspends-honest-provider.md).
 
+A provider could still commit heads that nobody had cosigned, and the suspended members reported them as held, so the stolen key's writes became `saved`. A member now holds no commitment beyond its confirmed size during either suspension, and sends [`ok` without values](bug-forced-deletion-gaps.md) beyond it. Withholding `ok` would have left the epoch without a verdict, or accused a server that cannot know the policy.
+A migration still keeps the replaced key's unconfirmed writes, because a last head does not say at which size the policy became due.
+
 The first draft kept the client's write of the record beside the leader's. `owner apply` then failed when the leader was first, because a second write of a policy is refused as out of sequence. Servers now refuse every policy from a client.
 
 The simulator's log has one key, so a policy counts as stored some time after each member has seen it. That covers the withheld policy (mutant `withheld_policy_is_cosigned`). The other two rules have tests of the core only.
 
 ## Migration
 
-A policy that the ledger never had is never confirmed, but it can be saved. The mirror's store cannot go back before it, so the migration removes those policies from the state, and deletes each key whose record needs one.
+A policy that the ledger never had is never confirmed, but it can be under a member's last head. The migration removes those policies from the state, and deletes each key whose record needs one.
 Such a key's earlier value is lost, which the thief of an owner's key could cause anyway. Removing a record needs the state root from a new trie, since the store's has no removal.
 
 ## Retirement after a restart

@@ -1,9 +1,11 @@
 package aggregator
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // A member without the ledger replays nothing, like one whose disk has stalled.
@@ -27,4 +29,29 @@ func TestComparisonIncludesEntriesThatWaitForTheirReplay(t *testing.T) {
 	if restored.Size < size || restored.Prefix.Size != 0 || current.Size != 0 {
 		t.Fatalf("the sizes are %d for an empty replica and %d for a current one, and the prefix has %d; expected at least %d, 0 and 0", restored.Size, current.Size, restored.Prefix.Size, size)
 	}
+}
+
+// Restored voters serve on the first comparison, and sequence other entries at the indexes of the previous leader's page.
+func TestPageThatWasSentBeforeAComparisonIsRefusedAfterIt(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	for _, stop := range c.validatorStops {
+		stop()
+	}
+	c.server.writeKey("key", "value")
+	c.server.mutex.Lock()
+	delayed := &api.CosignRequest{Page: &api.Page{EntriesResponse: *c.server.buildPage(0)}}
+	c.server.mutex.Unlock()
+	c.runAggregators(0)
+	var first, second api.LogComparison
+	c.waitUntil("the member compares its log", func() bool {
+		return c.callSignedRoute(0, api.RouteCompareLog, &api.CompareRequest{WithPage: true}, &first) == nil
+	})
+	_ = c.callAggregator(0, api.RouteCosign, delayed, new(api.CosignResponse)) // A refusal is the expected result.
+	c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, &api.CompareRequest{WithPage: true}, &second))
+	var err error
+	if second.Size != first.Size {
+		err = fmt.Errorf("the size is %d after the delayed page; expected %d, as in the first comparison", second.Size, first.Size)
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -372,5 +372,21 @@ func TestPutBehindABacklogDuringAWithheldRevocationIsNotSaved(t *testing.T) {
 	for _, m := range c.members {
 		m.log.status.HasBacklog = true
 	}
-	testutil.ExpectFailure(t, c.checkPutIsNotSaved(true))
+	c.requireNoError(c.checkPutIsNotSaved(true))
+}
+
+// The members get the retirement before the ledger does, which still raises the saved head.
+func TestPutDuringAWithheldRevocationIsNotSavedByARetirement(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.requireNoError(c.checkPutIsNotSaved(true))
+	saved := c.getState(c.getHeight()).Progress.Saved
+	for _, m := range c.members {
+		_, err := m.core.Retire(c.sealRetirement("owner"))
+		c.requireNoError(err)
+		c.applyEffects(m)
+	}
+	c.runCosignedBlocks(c.genesis.Ledger.EpochBlocks, false)
+	if current := c.getState(c.getHeight()).Progress.Saved; current != saved {
+		t.Fatalf("the saved size is %d; expected %d, as before the retirement", current.Size, saved.Size)
+	}
 }

@@ -1,12 +1,11 @@
 package audit_test
 
 import (
-	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -137,18 +136,37 @@ func TestReplacedKeyCannotForceADeletionOnceThePolicyIsFinal(t *testing.T) {
 	}
 }
 
-// The server signs and commits heads that no member has cosigned.
+// requireWriteIsNotSaved appends a write of signer. The server signs and commits it although no member has cosigned it.
+func (c *cluster) requireWriteIsNotSaved(t *testing.T, signer string) {
+	size := c.server.AppendTick(protocol.Hash{}).Size
+	c.server.AppendWrite(c.server.NewWrite(signer, "p0/key", []byte("stolen")))
+	c.runCosignedBlocks(2*c.genesis.Ledger.EpochBlocks, true)
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
+		t.Fatalf("the saved size is %d; expected at most %d, before the write", saved.Size, size)
+	}
+}
+
 func TestWriteOfTheReplacedKeyIsNotSavedWhileThePolicyIsWithheld(t *testing.T) {
 	c := newFormat2Cluster(t)
-	c.finalizePolicy()
+	policy := c.finalizePolicy()
 	c.runCosignedBlocks(12, true)
 	c.requireSuspension(c.members[0], audit.SuspensionPolicyWithheld)
-	size := c.server.AppendTick(protocol.Hash{}).Size
-	c.server.AppendWrite(c.server.NewWrite("owner", "p0/key", []byte("stolen")))
-	c.runCosignedBlocks(2*c.genesis.Ledger.EpochBlocks, true)
-	var err error
-	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
-		err = fmt.Errorf("the saved size is %d; expected at most %d, before the write", saved.Size, size)
+	c.requireWriteIsNotSaved(t, "owner")
+	verdicts, _ := c.listFinalRecords()
+	if len(verdicts) == 0 || slices.ContainsFunc(verdicts, func(verdict *protocol.Verdict) bool { return verdict.Outcome != protocol.Consistent }) {
+		t.Errorf("verdicts are %+v; expected only consistent ones, because the server may not know the policy", verdicts)
 	}
-	testutil.ExpectFailure(t, err)
+	c.appendPolicy(policy)
+	size := c.server.AppendTick(protocol.Hash{}).Size
+	c.runCosignedBlocks(12, true)
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size < size {
+		t.Errorf("the saved size is %d; expected at least %d once the log has the policy", saved.Size, size)
+	}
+}
+
+func TestWriteUnderAPolicyThatTheLedgerNeverHadIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.appendPolicy(protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1))
+	c.requireWriteIsNotSaved(t, "p0")
+	c.requireSuspension(c.members[0], audit.SuspensionUnknownPolicy)
 }

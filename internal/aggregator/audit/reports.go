@@ -47,9 +47,11 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	if savable.Size > c.tip.GetAggregator(c.self).Held.Size && c.tip.IsAggregator(c.self, c.tip.NextEpoch) {
 		missing = append(missing, protocol.Transaction{Report: &protocol.Report{Held: &savable, OmitsValues: omitsValues}})
 	}
-	if !c.log.HasBacklog { // An ok report saves its commitment too. A backlog may contain the deletion.
-		held = savable
+	if !c.log.HasBacklog && !c.suspension.isRetired { // A backlog may contain the deletion, and a retired log need not apply it.
+		held = c.findCommitmentBeforeDeletions(held)
 	}
+	// An ok report saves its commitment too, unless it omits the values.
+	omitsValues = omitsValues || (held.Size > savable.Size && c.tip.HasRulesVersion(3))
 	for epoch := c.tip.NextEpoch; epoch < c.tip.OpenEpoch; epoch++ {
 		if requiredSize := c.getRequiredSize(epoch); c.tip.GetSlot(c.self, epoch).OK.Size < requiredSize && held.Size >= requiredSize &&
 			c.canReportOK(epoch) && !c.omitsCosignedHead(epoch, held.Size) {
@@ -66,11 +68,19 @@ func (c *Core) listMissingTransactions() []protocol.Transaction {
 	return missing
 }
 
-// findSavableCommitment returns held, or an earlier commitment without the entries that follow a due deletion.
+// findSavableCommitment returns held, or an earlier commitment without the entries that a due deletion or the owner policy keeps from being confirmed.
 // Clients take a saved write for confirmed, and a migration keeps it.
 func (c *Core) findSavableCommitment(held protocol.TreeHead) protocol.TreeHead {
+	if size := c.confirmations.getConfirmedSize(); size < held.Size && c.findPolicySuspension() != "" {
+		held = c.findCommitmentWithin(size)
+	}
+	return c.findCommitmentBeforeDeletions(held)
+}
+
+// findCommitmentBeforeDeletions returns held, or an earlier commitment without the entries that follow a due deletion.
+func (c *Core) findCommitmentBeforeDeletions(held protocol.TreeHead) protocol.TreeHead {
 	for _, deletion := range c.forced.pending {
-		if deletion.isValid && c.nowMillis >= deletion.dueMillis && deletion.withheldSize < held.Size && !c.suspension.isRetired {
+		if deletion.isValid && c.nowMillis >= deletion.dueMillis && deletion.withheldSize < held.Size {
 			held = c.findCommitmentWithin(deletion.withheldSize)
 		}
 	}
@@ -80,7 +90,8 @@ func (c *Core) findSavableCommitment(held protocol.TreeHead) protocol.TreeHead {
 // isCommittedBeyondDeletion reports whether the replayed commitments reach requiredSize only with entries that follow a due deletion.
 func (c *Core) isCommittedBeyondDeletion(requiredSize uint64) bool {
 	replayed := c.findCommitmentWithin(c.log.Size)
-	return c.cosigner.hasCaughtUp && !c.log.HasBacklog && replayed.Size >= requiredSize && c.findSavableCommitment(replayed).Size < requiredSize
+	return c.cosigner.hasCaughtUp && !c.log.HasBacklog && !c.suspension.isRetired &&
+		replayed.Size >= requiredSize && c.findCommitmentBeforeDeletions(replayed).Size < requiredSize
 }
 
 // getProvidedSize returns the size up to which the server withholds neither entries nor values from this node.
