@@ -42,7 +42,7 @@ Only victims with the policy `background` accepted a stale read, marked as uncon
 **The failed run.** Other programs stalled the disk for minutes, so that reads took seconds without any injected fault. In two procedures, verdicts, outcomes of writes, `Close` or the return of service were late. Those were not examined further, and passed later without such a stall.
 The third ended with a [split log](bug-restore-during-a-slow-replay.md), which was a bug. The records of two of them were too short or sparse for 12 of the planted violations.
 
-Rehearsals on earlier commits found [three kinds of write that stayed pending](bug-writes-that-stayed-pending.md). They also corrected the checker, which had expected more than the manual promises:
+Rehearsals on earlier commits found [three kinds of write that stayed pending](bug-writes-that-stayed-pending.md). They also corrected the checker, which had expected more than the product promises. The manual lacked the second point, and now has it:
 
 - A thief's put that starts during a withheld revocation can apply just before it. The order is linearizable, and `--delete-records` removes such records.
 - An unconfirmed write at a migration may end `superseded`. So may a pending one: 5 to 32 writes did in each migration of the last two runs.
