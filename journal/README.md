@@ -348,6 +348,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A follower could answer a read that preceded a forced deletion](bug-follower-answered-a-read-before-a-forced-deletion.md)
 - Bug: [Gaps in forced deletions and the minimum read size](bug-forced-deletion-gaps.md)
 - Bug: [Forcing turned a short stall into a failed bulk deletion](bug-forcing-amplified-a-stall.md)
+- Bug: [One timeout ended a bulk deletion](bug-one-timeout-ended-a-bulk-deletion.md)
 - Bug: [`--delete-records` could use a listing from before the revocation](bug-listing-before-a-saved-revocation.md)
 - Bug: [An old ledger state let a replaced owner key retire aggregators](bug-old-ledger-state-revives-a-replaced-key.md)
 - Bug: [A revoked publisher's cancellation never had an outcome](bug-revoked-publisher-cannot-cancel.md)

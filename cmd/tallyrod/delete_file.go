@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,17 +10,22 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
 	maxConcurrentDeletionBatches = 32
 	maxListedMissingKeys         = 20
+	// deletionStallTimeout ends a bulk deletion in which no key has been completed for that long.
+	deletionStallTimeout  = 3 * client.DefaultTimeout
+	deletionRetryInterval = 500 * time.Millisecond
 )
 
 // readKeyList returns the distinct keys of input, which has one on each line that is not blank.
@@ -62,6 +68,9 @@ type bulkDeletion struct {
 	// mayHaveLostPuts says that a put which a migration lost could create any key.
 	mayHaveLostPuts bool
 
+	// reportProgress restarts deletionStallTimeout.
+	reportProgress func()
+
 	mutex    sync.Mutex
 	progress keyProgress
 	// lastWrites has the last deletion in each log. Its receipt covers the client's earlier writes.
@@ -87,7 +96,7 @@ func runBulkDeletion(command *cobra.Command, flags *writeFlags, path string, all
 // run deletes keys, waits for the state in --wait and prints the result.
 func (d *bulkDeletion) run(command *cobra.Command, flags *writeFlags, keys []string) error {
 	d.State = client.WriteReceipted
-	err := flags.runSession(command, func(ctx context.Context, c *client.Client) error { return d.deleteKeys(ctx, c, keys) })
+	err := flags.runSession(command, func(ctx context.Context, c *client.Client) error { return d.deleteKeys(ctx, c, keys, flags.setAwaited) })
 	if err == nil && flags.wait != string(client.WriteReceipted) {
 		printProgress(command, "receipted; waiting for a final commitment")
 		d.State, err = client.WriteSaved, flags.waitUntilSaved(command, slices.Collect(maps.Values(d.lastWrites)))
@@ -104,7 +113,7 @@ func (d *bulkDeletion) run(command *cobra.Command, flags *writeFlags, keys []str
 	return err
 }
 
-func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []string) error {
+func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []string, setAwaited func(string)) error {
 	defer d.progress.finish()
 	d.keyCount, d.earlierWrites, d.lastWrites = len(keys), map[string]client.WriteStatus{}, map[protocol.Hash]client.WriteResult{}
 	for _, write := range c.ListWrites() {
@@ -116,15 +125,49 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 		return err
 	}
 	d.mayHaveLostPuts = c.MayHaveUnappliedWrite("") // No write in the outbox has an empty key.
-	group, ctx := errgroup.WithContext(ctx)
+	errStalled := fmt.Errorf("no deletion was receipted for %s", deletionStallTimeout)
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stallTimer := time.AfterFunc(deletionStallTimeout, func() { cancel(errStalled) })
+	defer stallTimer.Stop()
+	d.reportProgress = func() {
+		stallTimer.Reset(deletionStallTimeout)
+		setAwaited("the receipts of the deletions")
+	}
+	group, groupCtx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentDeletionBatches)
 	for batch := range slices.Chunk(keys, protocol.MaxRequestWrites) {
-		group.Go(func() error { return d.deleteBatch(ctx, c, batch) })
+		group.Go(func() error { return d.deleteBatch(groupCtx, c, batch) })
 	}
-	return group.Wait()
+	err := group.Wait()
+	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
+		return fmt.Errorf("%w: %w", errStalled, err)
+	}
+	return err
 }
 
+// isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload.
+func isRetryableDeletionError(err error) bool {
+	return (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome)) &&
+		!errors.Is(err, client.ErrViolation) && !errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrUnauthorized)
+}
+
+// deleteBatch repeats the deletions that fail with a retryable error, until ctx ends.
 func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys []string) error {
+	var firstErr error
+	for ctx.Err() == nil {
+		var err error
+		if keys, err = d.tryDeletions(ctx, c, keys); !isRetryableDeletionError(err) {
+			return err
+		}
+		firstErr = cmp.Or(firstErr, err)
+		_ = wait.Sleep(ctx, deletionRetryInterval) // The loop checks ctx.
+	}
+	return cmp.Or(firstErr, ctx.Err())
+}
+
+// tryDeletions returns the keys that are not deleted, and the error of one of them.
+func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
 	queries := make([]client.Query, len(keys))
 	for index, key := range keys {
 		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
@@ -136,7 +179,7 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 	}
 	items, err := c.GetMany(lookupCtx, queries)
 	if err != nil && !d.signer.IsZero() {
-		return err
+		return keys, err
 	} else if err != nil { // A provider must not stop the deletions by refusing the read.
 		items = make([]client.Item, len(keys))
 	}
@@ -155,17 +198,40 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true})
 		}
 	}
-	return d.countBatch(slices.Concat(resumed, c.WriteBatch(ctx, deletions)), len(resumed), missingKeys)
+	results := d.writeDeletions(ctx, c, deletions)
+	if remainingKeys, err = d.countBatch(slices.Concat(resumed, results), len(resumed), missingKeys); len(remainingKeys) < len(keys) {
+		d.reportProgress()
+	}
+	return remainingKeys, err
 }
 
-func (d *bulkDeletion) countBatch(results []client.WriteResult, resumedCount int, missingKeys []string) error {
+// writeDeletions is WriteBatch, but waits for the deletions that outlast its timeout, until ctx ends.
+func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, deletions []client.Mutation) []client.WriteResult {
+	results := c.WriteBatch(ctx, deletions)
+	for index := range results {
+		// The outbox resends such a write. A second deletion would only wait behind it.
+		if result := &results[index]; result.State != "" && isRetryableDeletionError(result.Err) {
+			if status, err := c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted); err == nil {
+				*result = client.WriteResult{WriteStatus: status}
+				d.reportProgress()
+			}
+		}
+	}
+	return results
+}
+
+// countBatch returns the keys of the failed results, and one of their errors, which is retryable only if all are.
+func (d *bulkDeletion) countBatch(results []client.WriteResult, resumedCount int, missingKeys []string) (failedKeys []string, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.ResumedCount, d.MissingKeys = d.ResumedCount+resumedCount, append(d.MissingKeys, missingKeys...)
 	for _, result := range results {
 		switch {
 		case result.Err != nil:
-			return result.Err
+			if failedKeys = append(failedKeys, result.Key); err == nil || !isRetryableDeletionError(result.Err) {
+				err = result.Err
+			}
+			continue
 		case result.Version == 1 && !d.allowsMissing:
 			d.MissingKeys = append(d.MissingKeys, result.Key)
 		default:
@@ -176,5 +242,5 @@ func (d *bulkDeletion) countBatch(results []client.WriteResult, resumedCount int
 		}
 	}
 	d.progress.setCount("deleting", int64(d.DeletedCount+len(d.MissingKeys)), int64(d.keyCount))
-	return nil
+	return failedKeys, err
 }

@@ -3,8 +3,12 @@ package main
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -40,4 +44,38 @@ func TestDeleteFileResumesAndNamesMissingKeys(t *testing.T) {
 	}
 	d.expectContains(d.runCommand("import keys.jsonl --dry-run"), "299 keys would be written, 1 unchanged")
 	d.expectContains(d.runCommand("delete --file keys.txt --allow-missing --wait receipted"), "300 keys deleted")
+}
+
+// startStalledDeletion starts a cluster with keyCount keys, lists them in keys.txt and stops the servers.
+func startStalledDeletion(t *testing.T, keyCount int) *ownerCluster {
+	c := startOwnerCluster(t, 0)
+	var records, keys []string
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint("demo/", index))
+		records = append(records, fmt.Sprintf(`{"key": %q, "value": "live"}`, keys[index]))
+	}
+	c.saveFile("keys.jsonl", strings.Join(records, "\n"))
+	c.saveFile("keys.txt", strings.Join(keys, "\n"))
+	c.runCommand("import keys.jsonl")
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	return c
+}
+
+func TestLongDeleteFileContinuesAfterItsCallsTimeOut(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startStalledDeletion(t, 5000)
+	defer time.AfterFunc(client.LookupTimeout+client.DefaultTimeout+3*time.Second, func() { c.signalRole(deployment.RoleServer, syscall.SIGCONT) }).Stop()
+	c.expectContains(c.runCommand("delete --file keys.txt"), "5000 keys deleted, 0 of them by an earlier run: saved")
+	c.expectContains(c.runCommand("import keys.jsonl --dry-run"), "5000 keys would be written, 0 unchanged")
+}
+
+func TestLongDeleteFileFailsWithoutProgress(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startStalledDeletion(t, 300)
+	defer c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	_, message := c.runWithCode(exitFailure, "", "delete --file keys.txt")
+	c.expectContains(message, "no deletion was receipted for 30s")
+	c.expectContains(message, "0 of 300 deletions are receipted")
 }

@@ -32,6 +32,7 @@ which 'tallyrod verify' checks the value offline.`,
 		var item client.Item
 		err := flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
 			if *proofPath != "" {
+				flags.setAwaited("a verified answer and the final verdict of its epoch")
 				item, err = getWithProof(ctx, command, c, arguments[0], *proofPath)
 			} else {
 				item, err = c.Get(ctx, arguments[0])

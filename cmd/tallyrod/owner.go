@@ -171,7 +171,10 @@ func newOwnerApplyCommand() *cobra.Command {
 			return err
 		}
 		if err := runWithRemote(command, flags.configPath, func(_ *client.Config, remote *mirror.Remote) error {
-			return flags.runSession(command, func(ctx context.Context, c *client.Client) error { return applyPolicy(ctx, remote, c, policy) })
+			return flags.runSession(command, func(ctx context.Context, c *client.Client) error {
+				flags.setAwaited("the policy to become final on the ledger and saved in the log")
+				return applyPolicy(ctx, remote, c, policy)
+			})
 		}); err != nil {
 			return err
 		}

@@ -29,6 +29,8 @@ type sessionFlags struct {
 	// isInspection makes the command work after a violation too, but with a warning and without sending a write.
 	isInspection     bool
 	violationWarning sync.Once
+	// setAwaited names what the running session waits for, in its notices.
+	setAwaited func(string)
 }
 
 func addSessionFlags(command *cobra.Command) *sessionFlags {
@@ -67,6 +69,7 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 		defer resendEarlierWrites(command, c, earlier)()
 	}
 	setAwaited("a verified answer from the directory's nodes")
+	f.setAwaited = setAwaited
 	err = operate(ctx, c)
 	setAwaited("the receipts of an earlier run's writes")
 	waitForRestoredWrites(ctx, c, earlier)
