@@ -255,7 +255,8 @@ func (c *Client) finishEnforcer(ctx context.Context, e *enforcer, result *outbox
 		return err
 	}
 	// Nothing will resend an unsigned deletion or raise its limit, so the copy without one may outlast ctx by a round.
-	if e.isOnlyForm = result.State == ""; e.isOnlyForm {
+	// An unknown outcome without a state is that of a signed deletion, which is sent once the store recovers.
+	if e.isOnlyForm = result.State == "" && !errors.Is(err, ErrUnknownOutcome); e.isOnlyForm {
 		if e.deletion.AbandonOrdinary(); e.hasSent && ctx.Err() != nil {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), c.network.roundTrip.ExtendTimeout(callCommitGrace))

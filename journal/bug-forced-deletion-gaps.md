@@ -30,6 +30,10 @@ In both cases the member now sends `ok` in the form without values. That decides
 | No limit from the start, while the deletion is unsigned | The outbox could then never sign it, so a call could not succeed after a stall |
 | Ending the ordinary call before its deadline | A TypeScript signal has no known deadline |
 
+## A deletion behind a blocked store applied twice
+
+The Go client took a result without a state for an unsigned deletion. But a call whose store blocks beyond its timeout also has none, and its deletion is sent when the store recovers. In `TestLongDeletionBehindABlockedStoreAppliesOnce`, the ordinary deletion applied, another client put the key, and the copy without a limit removed that put. The copy now keeps its limit after an unknown outcome, as it did in TypeScript.
+
 ## An unsigned deletion removed its client's next put
 
 A put waited for a forced deletion only if that was running or in the outbox. After a call that had signed nothing, the put succeeded at once, and the deletion then replaced it. The client now remembers such keys until a quorum denies holding a deletion. That memory ends with the process.
