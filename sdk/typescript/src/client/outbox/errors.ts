@@ -17,7 +17,7 @@ export function createConditionError({ key, version }: KeyVersion, expectedVersi
 /** Reports why `write` is no longer sent. The store does not keep `reason`. */
 export function createWithdrawalError(
   write: KeyVersion,
-  reason = "was canceled, or refused for its size, its signer or a lack of space",
+  reason = "was canceled, or refused as too large, for its signer or for lack of space",
 ): TallyrodError {
   return new TallyrodError("withdrawn", `${describeVersion(write)} ${reason}`);
 }
