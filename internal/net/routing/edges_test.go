@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 func TestClientPrefersTwoEdgesAndFallsBackToServers(t *testing.T) {
@@ -50,4 +52,15 @@ func TestClientDialsNoServerWhileAnEdgeNamesRetryTimes(t *testing.T) {
 			n.read(1)
 		})
 	}
+}
+
+func TestClientLeavesItsOnlyEdgeIfThatKeepsNamingRetryTimes(t *testing.T) {
+	runOnNetwork(t, 4, 10*time.Millisecond, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 1 // indexed like n.replicas
+		n.read(1)
+		n.replicas[0].status.Store(statusBusy)
+		n.startReads(600, time.Second, func(time.Duration, error) {})
+		_, err := n.sendRequest(Request{})
+		testutil.ExpectFailure(n.t, err)
+	})
 }
