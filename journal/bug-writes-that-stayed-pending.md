@@ -12,7 +12,9 @@
 
 **Rejected.** Reading the policies and calling the write `failed`. A later policy may name the same key again, and the stored signature is then valid, so only `withdrawn` is true.
 
-**Cost.** A dishonest provider can make a client withdraw the owner's write, as it could with 413. The caller gets an error, and a deletion is still forced.
+**Cost.** A dishonest provider can make a client withdraw the owner's write, as it could with 413. The caller gets an error, and its deletion is still forced.
+
+**A deletion without a call.** A second model-run test showed that 403 or 413 also withdrew a stored deletion, within the 3 s before a later run forces it. So a provider could veto it. Such a deletion now stays pending while the client has its signing key, even if the owner has replaced that key. A client with the next key withdraws it.
 
 ## A search through skipped versions
 
@@ -33,3 +35,8 @@
 ## Tests
 
 `internal/client/outbox/unresolved_test.go`, whose traces the TypeScript outbox replays, and `forced.test.ts`.
+
+## A write that lost its version on a convicted log
+
+After a conviction, some load processes ended their drain only at its timeout, and kept attesting. With 300 clients and three aggregators paused for 14 s, the cause was a pending write whose version another client had taken. Only a confirmed read proves that under `require`, which background resends use if it is the client's default, and nobody confirms a convicted log.
+The write therefore stays pending until a migration, and its reads are new operations to attest. With `--confirmation wait`, a saved read proved the conflict, and the drain ended within 4 s instead of at its timeout of 90 s. This is the policy's intended behavior, so nothing was changed.

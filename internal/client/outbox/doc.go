@@ -39,7 +39,8 @@
 //     requests of at most half its size. A single write that is refused with 413, and that a read does not show as applied, is withdrawn.
 //     So is a put that is refused with 424, if a deletion that the client can sign waits behind it. Each conditional deletion behind the
 //     put then moves down. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
-//     has replaced its signer. Resending takes the keys in turn, so one write cannot block those of other keys.
+//     has replaced its signer. Neither 413 nor 403 withdraws an unconditional deletion that has no call and that the client can sign,
+//     because it would then not be forced. Resending takes the keys in turn, so one write cannot block those of other keys.
 //  8. Withdrawal. A withdrawn write is no longer sent, and becomes failed or receipted when the holder of its version is seen, or failed if
 //     its registration has changed first. One that was never sent is failed at once, or after a confirmed read if an earlier client queued
 //     it, because the store may be a backup. The unconditional writes queued behind it move down one version, as do those behind a write

@@ -117,7 +117,7 @@ func (o *Outbox) failSend(send *request, err error) bool {
 		}
 		if lacksSpace {
 			queue.permanentRefusalCount = o.config.MaxRefusals // The driver has already asked the other replicas.
-		} else if !isTooLarge {
+		} else if !isTooLarge || (sent.isRefused && !o.canWithdraw(sent, protocol.CodeTooLarge)) {
 			o.postponeRetry(&queue.backoff)
 		}
 	}
@@ -239,11 +239,11 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 			clienterror.ErrConflict, signed.Key, signed.Signer, signed.Version))
 	case !signed.Tombstone && protocol.HasCode(refusal, protocol.CodeNoSpace) && o.releaseDeletion(queue, keyVersion):
 		o.stopWrite(refused, fmt.Errorf("%w: key %q version %d blocks a deletion, and a server has no space for it", ErrWithdrawn, signed.Key, signed.Version))
-	case protocol.HasCode(refusal, protocol.CodeTooLarge):
+	case o.canWithdraw(refused, protocol.CodeTooLarge):
 		o.stopWrite(refused, fmt.Errorf("%w: a server or a proxy refuses key %q version %d, with a value of %d bytes, as too large: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refused.ValueBytes, refusal.Error()))
 	case !isExhausted: // Another replica may accept the write.
-	case refused.isRefusedAsOwner(): // It has not failed, because a later policy may name its signer again.
+	case o.isRefusedAsOwner(refused): // It has not failed, because a later policy may name its signer again.
 		o.stopWrite(refused, fmt.Errorf("%w: the servers refuse key %q version %d, because its signer is not the owner's current key: %.300q",
 			ErrWithdrawn, signed.Key, signed.Version, refusal.Error()))
 	case signed.Version > queue.version+1 && (len(queue.waiting) > 0 || queue.getLastPending().IsQueued):
@@ -256,8 +256,14 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 	}
 }
 
-func (w *write) isRefusedAsOwner() bool {
-	return w.Write.RegistrationVersion == 0 && protocol.HasCode(w.Problem, protocol.CodeForbidden)
+func (o *Outbox) isRefusedAsOwner(refused *write) bool {
+	return refused.Write.RegistrationVersion == 0 && o.canWithdraw(refused, protocol.CodeForbidden)
+}
+
+// canWithdraw reports whether the refusal of refused has code, and may withdraw it. A deletion without a call is forced only as long as it is not withdrawn.
+func (o *Outbox) canWithdraw(refused *write, code protocol.ErrorCode) bool {
+	awaitsEnforcement := refused.task == nil && refused.Write.Tombstone && refused.IsUnconditional && !refused.IsReplacement && o.canSign(refused)
+	return protocol.HasCode(refused.Problem, code) && !awaitsEnforcement
 }
 
 // releaseDeletion reports whether a deletion applies if the first pending write is withdrawn. One that expects the pending writes

@@ -161,6 +161,7 @@ var tracedTests = []func(*testing.T){
 	TestSearchForARetriedWriteCoversEveryRetainedVersion,
 	TestSearchForARetriedWriteEndsAtManyPrunedVersions,
 	TestWriteOfAReplacedOwnerKeyIsWithdrawn,
+	TestNoRefusalWithdrawsAStoredDeletion,
 	TestChainOfAReplacedOwnerKeyBlocksNoWriteOfTheNextKey,
 	TestClientsOfOneStoreCompleteEachOthersCalls,
 	TestOnlyABacklogShedsMutations,

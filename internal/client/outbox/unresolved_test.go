@@ -57,3 +57,28 @@ func TestChainOfAReplacedOwnerKeyBlocksNoWriteOfTheNextKey(t *testing.T) {
 	h.expectEqual("values", h.listValues("key"), "[first next key]")
 	h.expectEqual("states", h.listStates(), "[receipted failed failed failed receipted]")
 }
+
+// Only a pending deletion is forced by a later run, so a provider could otherwise veto it with a refusal.
+func TestNoRefusalWithdrawsAStoredDeletion(t *testing.T) {
+	for _, code := range []protocol.ErrorCode{protocol.CodeForbidden, protocol.CodeTooLarge} {
+		h := newHarness(t)
+		h.put("key", "stolen")
+		deletion := h.newPut("key", "")
+		deletion.Value, deletion.ValueHash, h.isBlocked = nil, protocol.Hash{}, true
+		h.runCall(deletion)
+		h.isBlocked, h.refusingReplicas = false, map[string]protocol.ErrorCode{"a": code, "b": code, "c": code}
+		h.restart()
+		h.resendFor(5 * time.Second)
+		h.expectEqual("states", h.listStates(), "[receipted pending]")
+		maxRequestBytes := h.maxRequestBytes
+		h.maxRequestBytes, h.requestCount = -1, 0 // Every request is refused with 413.
+		h.restart()
+		h.resendFor(time.Minute)
+		h.expectEqual("states after refused requests", h.listStates(), "[receipted pending]")
+		h.expectEqual("fewer than 50 requests in a minute", h.requestCount < 50, true)
+		h.maxRequestBytes, h.refusingReplicas, h.replacedSigner, h.config.Signer = maxRequestBytes, nil, h.config.Signer, protocol.PublicKey{2}
+		h.restart()
+		h.resendFor(time.Minute)
+		h.expectEqual("states with the next owner key", h.listStates(), "[receipted withdrawn]")
+	}
+}

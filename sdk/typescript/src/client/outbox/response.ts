@@ -130,6 +130,11 @@ export function failRequest(outbox: Outbox, call: OutboxCall, error: unknown, is
   if (!goesOn && !isRetryable && !failed.isAborted) detachCall(outbox, call, error);
 }
 
+/** Reports whether `pending` is a deletion without a call, which is forced only as long as it is not withdrawn. */
+function awaitsEnforcement(outbox: Outbox, pending: OwnWrite): boolean | undefined {
+  return !pending.waitingTask && pending.write.tombstone && pending.isUnconditional && !pending.isReplacement && canSign(outbox, pending);
+}
+
 /** Reports whether the call goes on. One write may be the reason for `error`, so the writes of the request are next sent in halves. */
 function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean {
   const [isTooLarge, lacksSpace] = [getHttpStatus(error) === TOO_LARGE_STATUS, getHttpStatus(error) === NO_SPACE_STATUS];
@@ -147,7 +152,7 @@ function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean 
     if (!isSingle && (hasCode(error, "refused") || cost > outbox.minSplitBytes)) queue.maxRequestBytes = cost >> 1;
     // After a lack of space, the driver has already asked the other replicas.
     if (lacksSpace) queue.permanentRefusalCount = outbox.maxRefusals;
-    else if (!isTooLarge) postponeRetry(outbox, queue);
+    else if (!isTooLarge || (isSingle && awaitsEnforcement(outbox, sent))) postponeRetry(outbox, queue);
   }
   return isTooLarge || lacksSpace;
 }
@@ -236,6 +241,7 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
   const last = getElement(queue.pendingWrites, -1);
   const isExhausted = queue.permanentRefusalCount >= outbox.maxRefusals;
   const lacksSpace = getHttpStatus(problem) === NO_SPACE_STATUS;
+  const withdrawalStatus = awaitsEnforcement(outbox, refused) ? undefined : getHttpStatus(problem);
   refused.isRefused = false;
   if (isExhausted || queue.refusedBy.length >= outbox.maxRefusals) postponeRetry(outbox, queue);
   if (found.version >= write.version) return; // Another replica may hold the entry that tells its outcome.
@@ -260,11 +266,11 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
     queue.pendingWrites.some((later) => later.isUnconditional && canSign(outbox, later))
   )
     stopWrite(outbox, refused, new TallyrodError("conflict", `${describeVersion(write)} blocks a write of another signer`));
-  else if ((lacksSpace && !write.tombstone && releaseDeletion(outbox, queue, found.version)) || getHttpStatus(problem) === TOO_LARGE_STATUS)
+  else if ((lacksSpace && !write.tombstone && releaseDeletion(outbox, queue, found.version)) || withdrawalStatus === TOO_LARGE_STATUS)
     stopWrite(outbox, refused, createWithdrawalError(write));
   // It has not failed, because a later policy may name its signer again.
-  else if (isExhausted && write.registrationVersion === 0 && getHttpStatus(problem) === FORBIDDEN_STATUS)
-    stopWrite(outbox, refused, createWithdrawalError(write, "is refused, because its signer is not the owner's current key"));
+  else if (isExhausted && write.registrationVersion === 0 && withdrawalStatus === FORBIDDEN_STATUS)
+    stopWrite(outbox, refused, createWithdrawalError(write, "is not signed by the owner's current key"));
   else if (isExhausted) {
     if (write.version > queue.version + 1 && (queue.waitingTasks.length > 0 || last.isQueued)) return closeGap(outbox, queue);
     detachWrite(outbox, refused, problem);
