@@ -192,12 +192,15 @@ func (l *Limiter) isOverloaded(now time.Duration) bool {
 	return l.getMaxQueueDelay(now) != never
 }
 
-// checkUnsentCall fails a call beyond the limit that has waited too long for a connection, or returns the signal to check it again.
+// checkUnsentCall fails a call beyond the limit that has waited too long for a connection, or returns the signal for a session to check it again.
 func (l *Limiter) checkUnsentCall(startedAt, now time.Duration) (<-chan struct{}, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if now-startedAt >= l.getMaxQueueDelay(now) && l.callCount > l.scaledLimit/callsPerIncrease {
 		return nil, newShedError(l.refusal)
+	}
+	if !l.isSession() { // Waking thousands of calls at each refusal would sustain the overload.
+		return nil, nil
 	}
 	if l.nextRetryTime == nil {
 		l.nextRetryTime = make(chan struct{})
