@@ -4,7 +4,7 @@ An independent, model-run check. It found no lost write and no wrong answer. The
 
 ## The reproductions of earlier bugs
 
-There are 153 cases, which are kept outside the repository: 121 for the bugs of the second release, 31 for those of the third, and one check of the order of syncs. Each ran in a network namespace of its own against `cb158694`. The 58 shortest passed again on `8184de11`.
+There are 153 cases, which are kept outside the repository: 121 for the bugs of the second release, 31 for those of the third, and one check of the order of syncs. Each ran in a network namespace of its own against `cb158694`. The 58 shortest passed again on `d900d97c`.
 
 | Result | Cases | Details |
 | --- | --- | --- |
@@ -24,9 +24,9 @@ There are 153 cases, which are kept outside the repository: 121 for the bugs of 
 `34a6334` created a cluster of 7 validators, 3 servers, 4 aggregators and an edge, with default settings. Its load generator offered 550 operations/s, beside its Go SDK, its TypeScript SDK and its mirror. The changelog's steps followed, and the new clients continued on the old state directories, under load during `tallyrod upgrade`.
 A checker of its own compared every recorded read with the writes, and every key's last write with exports of the log and of the mirror.
 
-On `cb158694`, `4b4fe35b` and `8184de11`, no write was lost, no read was wrong, and every epoch was `consistent`. Earlier verdicts were unchanged, and an exported one still verified. The common restart took 2 to 4 s.
+On `cb158694`, `dfe3df36` and `d900d97c`, no write was lost, no read was wrong, and every epoch was `consistent`. Earlier verdicts were unchanged, and an exported one still verified. The common restart took 2 to 4 s.
 In the first two runs all 82,500 generated operations completed, and one put of the TypeScript SDK had an unknown outcome. In the third, 19,000 operations of the old load generator had unknown outcomes, and the SDKs completed no call for 14 and 16 s, mostly because the aggregators did not cosign in time.
-That is not traced. At about that time a test package that normally takes 1 s took 64 s on the same disk. In another run of `8184de11`, all 55,000 operations of that phase completed.
+That is not traced. At about that time a test package that normally takes 1 s took 64 s on the same disk. In another run of `d900d97c`, all 55,000 operations of that phase completed.
 
 The stored data of all three releases opens. One run of `TestDataOfTheThirdReleaseOpens` failed while other programs saturated the disk, and its output was not kept.
 
@@ -46,7 +46,7 @@ CI sets `TALLYROD_LONG_TESTS` in every job, so it runs the same tests and seeds 
 
 **Not done: `testing/synctest` for `client`.** From reading: the transport and the read path keep timers and channels in global pools, which must not cross a bubble, and the mock cluster listens on real sockets. The package uses 26 s of CPU time, so running more tests at once gives most of the gain.
 
-| In a fresh clone of `ede18947`, on 2 cores | Time | Result |
+| In a fresh clone of `62cab678`, on 2 cores | Time | Result |
 | --- | --- | --- |
 | `go run ./cmd/tallyrod demo`, with an empty build cache | 2 min 28 s | Passed |
 | `go test ./...` after it, which compiles the tests | 7 min 26 s | Passed, but over the target of 6 minutes |

@@ -32,9 +32,9 @@ One shared 32-core machine ran all procedures, three or six at a time, at a few 
 
 | Commit | Procedures passed | Results, and TypeScript's among them | Longest time to a verdict | Cheat to final conviction, with a fork | Planted violations found |
 | --- | --- | --- | --- | --- | --- |
-| `4b4fe35b` | 7 of 10 | 247,076; 31,214 | 69.3 s | 12.1 s | 24 of 36 |
-| `898f6243` | 10 of 10 | 291,143; 34,176 | 55.0 s | 12.1 s | 36 of 36 |
-| `df16428b` | 10 of 10 | 249,417; 34,396 | 49.9 s | 12.2 s | 36 of 36 |
+| `dfe3df36` | 7 of 10 | 247,076; 31,214 | 69.3 s | 12.1 s | 24 of 36 |
+| `8f4512e3` | 10 of 10 | 291,143; 34,176 | 55.0 s | 12.1 s | 36 of 36 |
+| `da6656cd` | 10 of 10 | 249,417; 34,396 | 49.9 s | 12.2 s | 36 of 36 |
 
 The time to a verdict omits ledger outages, stopped validators' slots, withheld deletions and the time without a quorum of aggregators. No run had a stale confirmed read, a lost confirmed write, a changed verdict or a conviction of an honest provider. No epoch took more than 226 ledger writes.
 Only victims with the policy `background` accepted a stale read, marked as unconfirmed, and a conviction named their key.
