@@ -365,6 +365,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Protocol formats](protocol-formats.md)
 - [A release day on one machine](release-day.md)
 - [A million independent clients](million-clients.md)
+- [A retry time woke every unsent call](bug-retry-time-wakes-every-call.md)
+- [Figures of the second and third releases](third-release-figures.md)
 - Bug: [A batch under require returned a write as unconfirmed](bug-batch-unconfirmed-after-migration.md)
 - Bug: [A refused call never learned of a later successor](bug-call-misses-a-later-successor.md)
 - Bug: [A confirmed write ends `superseded` if a cancellation overlaps a key rotation](bug-canceled-write-superseded-after-rotation.md)

@@ -28,4 +28,4 @@ One 1,200-byte manifest without TLS, `wrk -t3 -c1000 -d4s`, each server pinned t
 and the gateway 15,200 to 17,400. That is 33 to 40%, against a target of half.
 
 The guess was the verified read, but the requests of one key share it, and it is under 5% of the profile. The whole handler is 25%, and the rest is `net/http` with its system calls.
-Even an empty handler would only just reach the target. `fasthttp` might, but it has no HTTP/2, so the gateway would need two servers. [A later change](gateway-speed.md) reached the target.
+Even an empty handler would only just reach the target. `fasthttp` might, but it has no HTTP/2, so the gateway would need two servers. [A later attempt](gateway-speed.md) reached the target, and was not kept.
