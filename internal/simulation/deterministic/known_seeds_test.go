@@ -20,7 +20,7 @@ func TestKnownFailingSeeds(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var err error
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
-				err = fmt.Errorf("seed %d: %v", seed, violation)
+				err = fmt.Errorf("seed %d: %w", seed, violation)
 			}
 			testutil.ExpectFailure(t, err)
 		})
