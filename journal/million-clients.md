@@ -26,7 +26,7 @@ The quarter lasts 130 s, with three or four forks, kills of the leader, an edge 
 | 2. Woodvale's load | The same | The same | Read p50 50 ms, p99 over 1 s. Collapsed at 1.75 times the rate |
 | 3. Woodvale's load | The same | 20 edges on 20, 28 for the load | After a late start, p50 26 ms and p99 45 to 55 ms. At 2.5 times the rate, 37 and 250 ms |
 | 4. Quarter | The same | The same | p50 36 ms and p99 about 100 ms. My script then killed two of three servers for 15 s, and 55 s later the rate was 14% |
-| 5. Quarter | The same | The same | The nodes survived the three kills. One load machine lost half of its CPU and never recovered, which cost 3%. 78 cheats took effect, and were convicted after 17 to 89 s |
+| 5. Quarter | The same | The same | The nodes survived the three kills. One load machine lost half of its CPU and never recovered, which cost 3%. 77 cheats were convicted, after 17 to 89 s, and the others found no free descriptor or had not ended |
 | 6. Quarter | `70b52ae` | Validators on 7, four load processes a machine | The leader died while another server had half of its CPU. Clients dialed the servers, and did not recover. Blocks stayed on time |
 | 7. **Million** | `b4e7064` | 8 servers, 90 edges, 113 for the load; 1,171 cores | All sessions opened. 583,000, 613,000 and 582,000 operations a second in the first 15 s, at a p50 of 179 to 237 ms. **Then it collapsed**, before any kill. Stopped at 35 s |
 | 8. Quarter | `8060bed` | 5 voters, 22 edges, 29 for the load; 381 cores | 2,343 of 19,200,000 operations failed before the cheats. p50 33 to 48 ms. 100 of 100 convicted: the first after 6.3 s, p99 24.3 s. Over the whole run 99.73% completed |
