@@ -46,4 +46,5 @@ The tests open data that each release wrote:
 | A bucket's archives and object names | Only their lines in `formats.txt`, of `internal/store/directory` and `internal/store/objectstore` | The same |
 
 The third release's (`34a6334`) fixtures are beside the second's, with `third` in their names.
-`go test ./cmd/tallyrod -run TestLoadedClusterUpgrades -release-directory ABSOLUTE_PATH` upgrades its cluster under load; `.ci/run` shows how to build that directory.
+The fourth release's (`00d058a6`) have `fourth`. Its devnet also has an owner policy, a value proof, the cursor of `watch`, a client with a pending put and a forced deletion, and aggregators that were killed while they enforced that deletion.
+`go test ./cmd/tallyrod -run TestLoadedClusterUpgrades -release-directory ABSOLUTE_PATH` upgrades the latest release's cluster under load; `.ci/run` shows how to build that directory.

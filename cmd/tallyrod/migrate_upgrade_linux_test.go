@@ -24,6 +24,13 @@ func TestMigrationOfTheThirdReleaseResumes(t *testing.T) {
 	resumeReleasedMigration(t, "testdata/third-release-migration.zip")
 }
 
+// 00d058a6 wrote the fixture.
+func TestMigrationOfTheFourthReleaseResumes(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	resumeReleasedMigration(t, "testdata/fourth-release-migration.zip")
+}
+
 // resumeReleasedMigration opens a devnet, a mirror, and the result of 'migrate --prepare-only'.
 func resumeReleasedMigration(t *testing.T, archivePath string) {
 	d, _ := extractReleasedDevnet(t, archivePath)

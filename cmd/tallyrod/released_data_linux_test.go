@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -24,6 +25,34 @@ func TestDataOfTheThirdReleaseOpens(t *testing.T) {
 		d.expectContains(d.runCommand("status "+key+" --version 1"), "version 1: saved")
 	}
 	checkFormatUpgrade(d)
+}
+
+// 00d058a6 wrote the fixture, under an owner policy. Its nodes were killed while the servers refused a put and a deletion
+// of publisher-state, and the aggregators enforced the deletion. The cursor in watch-state precedes the forced deletion of demo/forced.
+func TestDataOfTheFourthReleaseOpens(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := checkReleasedData(t, "testdata/fourth-release-devnet.zip")
+	d.saveFile("greeting", "hello")
+	d.expectContains(d.runCommand("verify value-proof.json --genesis genesis.json --key demo/greeting --value greeting --max-age 876000h"), "The file is valid")
+	d.expectContains(d.runCommand("owner show --config owner.yaml"), strings.TrimSpace(d.runCommand("keygen --show online.key")))
+	for _, key := range []string{"demo/forced", "demo/withheld"} {
+		_, message := d.runWithCode(exitFailure, "", "get "+key)
+		d.expectContains(message, "deleted it")
+	}
+
+	pending := d.runCommand("pending list --state-directory publisher-state")
+	d.expectContains(pending, "demo/pending version 1")
+	d.expectContains(pending, "demo/withheld version 2 (deletion)")
+	d.runWithCode(0, "later", "put demo/withheld")
+	d.runWithCode(0, "last", "put demo/last --wait saved --state-directory publisher-state")
+	d.expectValue("demo/pending", "pending")
+	d.expectValue("demo/withheld", "later")
+
+	var change client.LoggedWrite
+	if d.startProcess("watch demo/ --json").readResult(&change); change.Key != "demo/forced" || !change.Deleted {
+		t.Errorf("watch resumes with %+v; expected the deletion of demo/forced", change)
+	}
 }
 
 // checkReleasedData opens a devnet with an edge, a client's state, a mirror, both kinds of export, a verdict file and an attestation file.
