@@ -312,10 +312,11 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 }
 
 // needsReceiptRetry reports whether a covered attestation has receipts that may still convict and that no honest aggregator is known to have.
-// Such attestations get only half of the outbox, so that they keep no later view from the audit.
+// That also holds after a violation, whose evidence may name no key. Such attestations get only half of the outbox,
+// so that they keep no later view from the audit.
 func (c *Core) needsReceiptRetry(delivery *Delivery) bool {
 	return len(delivery.Attestation.Receipts) > 0 && !delivery.hasDeliveredReceipts && delivery.Attestation.Log == c.log.ID &&
-		c.state.Violation == "" && 2*len(c.attestations) <= c.config.Limits.MaxAttestations
+		2*len(c.attestations) <= c.config.Limits.MaxAttestations
 }
 
 // retainAttestation stores the record by which the driver proves and prunes the operations of attestation.

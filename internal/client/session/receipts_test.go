@@ -136,3 +136,20 @@ func TestReceiptIsOfferedUntilTheAggregatorsInForceHaveIt(t *testing.T) {
 		})
 	}
 }
+
+// The evidence behind a violation may name no key, and the receipt is then the only proof of the stale read.
+func TestCoveredAttestationKeepsItsRefusedReceiptsAfterAViolation(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyBackground, "key")
+	h.RecordViolation("fork")
+	delivery := h.sealSession()[0]
+	acknowledgments := make([]session.Acknowledgment, 3)
+	for member := range acknowledgments {
+		acknowledgments[member] = session.Acknowledgment{Aggregator: getAggregatorKey(member).Public(), Statuses: []protocol.ViewStatus{protocol.ViewConflicting}}
+		session.MarkUploadFailed(&acknowledgments[member])
+	}
+	delivery.ReceiveAcknowledgments(acknowledgments)
+	h.FinishDelivery(h.now, delivery)
+	expectEqual(t, "IsCovered", delivery.IsCovered, true)
+	expectEqual(t, "stored attestations", len(h.ListAttestations()), 1)
+}

@@ -235,6 +235,24 @@ test("an attestation that is kept for its receipts stays covered, and is reporte
   assert.deepEqual([reportCount, await listKeys()], [1, []]);
 });
 
+test("receipts that no aggregator took outlast the violation that their attestation reveals", async (context) => {
+  const store = new MemoryStore();
+  const attest: Handlers[string] = async ({ url, body }) =>
+    encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 1, "conflicting"));
+  const handlers: Handlers = { ...NO_AGGREGATORS, "relay/attest": failRequest, attest, receipts: failRequest };
+  const { client } = await openWithHandlers(context, handlers, { store });
+  await client.get("demo/key");
+  await client.attest();
+  await assert.rejects(client.get("demo/key"), { code: "violation" });
+  await client.close();
+  assert.equal((await store.listKeys("receipt/")).length, 1);
+
+  const connected = await openWithHandlers(context, { ...handlers, receipts: () => Promise.resolve(new Uint8Array()) }, { store });
+  await connected.client.attest();
+  await connected.client.close();
+  assert.deepEqual([connected.routes.includes("receipts"), await store.listKeys("receipt/")], [true, []]);
+});
+
 test("the default policy returns no unconfirmed value, unless the client continues after a violation", async (context) => {
   const { client } = await openWithHandlers(context, NO_AGGREGATORS, { confirmation: undefined });
   for (let count = 0; count < 2; count++) await assert.rejects(client.get("demo/key"), { code: "unavailable", reason: "unconfirmed" });

@@ -231,7 +231,6 @@ export class Attester {
         receiptKeys.length > 0 &&
         !hasDeliveredReceipts &&
         attestation.log === current.session.log &&
-        !current.session.violation &&
         2 * current.attestations.length <= MAX_SEALED_ATTESTATIONS;
       if (needsReceiptRetry) this.#scheduleRetry();
       if (needsReceiptRetry && result?.epoch !== undefined) {
