@@ -15,6 +15,8 @@ const (
 	MaxForkDepth  = 6
 	MinValidators = 4
 	MaxValidators = 100
+	// MinDeadlineBlocks leaves an honest provider the blocks to see an epoch close and to post its commitment.
+	MinDeadlineBlocks = 4
 )
 
 // FinalityMode selects when a block is final.
@@ -81,7 +83,7 @@ func CountWrites(byteCount int) uint64 {
 	return uint64(max(1, (byteCount+LedgerWriteBytes-1)/LedgerWriteBytes))
 }
 
-// Validate rejects parameters under which a guarantee would not hold.
+// Validate rejects parameters with which no ledger can run. A new ledger also needs MinDeadlineBlocks.
 func (p LedgerParameters) Validate() error {
 	const (
 		maxValue = 1 << 20
@@ -153,6 +155,12 @@ func (g *Genesis) Validate() error {
 	}
 	if err := validateMembers(g.Validators, map[PublicKey]bool{}); err != nil {
 		return fmt.Errorf("validators: %w", err)
+	}
+	// The contract validates later configurations without this rule, and must keep judging its stored blocks alike.
+	for _, server := range g.Log.Servers {
+		if err := server.PublicKey.Validate(); err != nil && !server.PublicKey.IsZero() {
+			return fmt.Errorf("servers: %w", err)
+		}
 	}
 	return g.Log.Validate()
 }

@@ -19,7 +19,9 @@ type PageRequest struct {
 func (r *PageRequest) Code(c *wire.Codec) {
 	r.EntriesRequest.Code(c)
 	if r.AcceptsProposal || c.HasInput() {
-		c.Bool(&r.AcceptsProposal)
+		if c.Bool(&r.AcceptsProposal); !r.AcceptsProposal {
+			c.Failf("accepts_proposal is present but false")
+		}
 	}
 }
 

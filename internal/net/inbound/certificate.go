@@ -2,7 +2,10 @@ package inbound
 
 import (
 	"crypto/tls"
+	"fmt"
 	"log/slog"
+	"os"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -22,6 +25,10 @@ type CertificateSource func() *tls.Certificate
 func LoadCertificate(certificatePath, keyPath string, logger *slog.Logger) (CertificateSource, error) {
 	var current atomic.Pointer[tls.Certificate]
 	loadFiles := func() error {
+		// A group may read the key, as Debian's ssl-cert group and a Kubernetes fsGroup do.
+		if info, err := os.Stat(keyPath); err == nil && info.Mode().Perm()&0o007 != 0 && runtime.GOOS != "windows" {
+			return fmt.Errorf("mode %04o of %s grants access to all users; run chmod o= on it", info.Mode().Perm(), keyPath)
+		}
 		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
 		if err == nil {
 			current.Store(&certificate)

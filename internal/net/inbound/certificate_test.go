@@ -39,5 +39,11 @@ func TestCertificateIsReloadedUnlessItIsInvalid(t *testing.T) {
 		if time.Sleep(certificateReloadInterval); !bytes.Equal(getCertificate().Certificate[0], second) {
 			t.Fatal("the renewed certificate is not served")
 		}
+		for mode, isAccepted := range map[os.FileMode]bool{0o640: true, 0o644: false} {
+			testutil.RequireNoError(t, os.Chmod(path, mode))
+			if _, err := LoadCertificate(path, path, slog.New(slog.DiscardHandler)); (err == nil) != isAccepted {
+				t.Errorf("a key file of mode %04o gives the error %v; expected acceptance %t", mode, err, isAccepted)
+			}
+		}
 	})
 }

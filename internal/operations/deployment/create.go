@@ -144,6 +144,9 @@ func (d *Deployment) assignKeys() (keyFiles []KeyFile, err error) {
 func (d *Deployment) buildGenesis() (*protocol.Genesis, error) {
 	description := &d.Description
 	parameters, err := description.Ledger.ApplyTo(protocol.DefaultLedgerParameters())
+	if err == nil {
+		err = checkDeadline(parameters, description.Devnet)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("ledger: %w", err)
 	}
@@ -157,6 +160,18 @@ func (d *Deployment) buildGenesis() (*protocol.Genesis, error) {
 	}
 	genesis.Log.Descriptor.WriteNonce = protocol.GenerateWriteNonce()
 	return genesis, genesis.Validate()
+}
+
+// checkDeadline refuses a deadline that an honest provider can miss. A devnet may have blocks too short for an election.
+func checkDeadline(parameters protocol.LedgerParameters, isDevnet bool) error {
+	const failoverDuration = time.Second
+	if parameters.DeadlineBlocks < protocol.MinDeadlineBlocks {
+		return fmt.Errorf("deadline_blocks is %d; expected at least %d, which an honest provider needs for its commitment", parameters.DeadlineBlocks, protocol.MinDeadlineBlocks)
+	}
+	if deadline := time.Duration(parameters.DeadlineBlocks) * parameters.BlockInterval(); deadline < failoverDuration && !isDevnet {
+		return fmt.Errorf("deadline_blocks times block_interval is %s; expected at least %s, which an honest provider needs to replace its leader", deadline, failoverDuration)
+	}
+	return nil
 }
 
 func (d *Deployment) listEndpoints(members []Member) (endpoints []protocol.Endpoint) {

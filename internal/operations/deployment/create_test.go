@@ -110,6 +110,8 @@ func TestInvalidDescriptionsAreRefused(t *testing.T) {
 		"peer_port is required":                  func(d *Description) { d.Servers[0].Port = 65535 },
 		"aggregator group 1 has 3 members":       func(d *Description) { d.AggregatorGroups[1] = d.AggregatorGroups[1][:3] },
 		"ledger: block_interval is 1.5ms":        func(d *Description) { d.Ledger.BlockInterval = 1500 * time.Microsecond },
+		"ledger: deadline_blocks is 3":           func(d *Description) { d.Ledger.DeadlineBlocks = 3 },
+		"times block_interval is 600ms":          func(d *Description) { d.Ledger.BlockInterval = 50 * time.Millisecond },
 		"ledger: confirmation_depth is 6":        func(d *Description) { d.Ledger.ConfirmationDepth = 6 },
 		"is not an Ed25519 point of large order": func(d *Description) { d.Servers[0].PublicKey = protocol.PublicKey{1} },
 	} {
@@ -119,6 +121,18 @@ func TestInvalidDescriptionsAreRefused(t *testing.T) {
 		if entries, _ := os.ReadDir(directory); err == nil || !strings.Contains(err.Error(), expected) || len(entries) > 0 {
 			t.Errorf("Create returned %v and wrote %d files, expected %q", err, len(entries), expected)
 		}
+	}
+}
+
+func TestGenesisFileIsValidatedByTheRulesOfEveryRelease(t *testing.T) {
+	genesis := protocoltest.NewGenesis(1)
+	genesis.Ledger.DeadlineBlocks, genesis.Log.Servers[0].PublicKey = 1, protocol.PublicKey{}
+	if err := genesis.Validate(); err != nil {
+		t.Errorf("a stored genesis file with deadline_blocks 1 and a server without a key gives %v", err)
+	}
+	genesis.Log.Servers[0].PublicKey = protocol.PublicKey{1}
+	if err := genesis.Validate(); err == nil || !strings.Contains(err.Error(), "large order") {
+		t.Errorf("a server key of small order gives %v; expected a refusal", err)
 	}
 }
 

@@ -61,7 +61,7 @@ func Listen(options Options) (*Server, error) {
 			return nil, fmt.Errorf("certificate file %q and key file %q: %w", options.CertificateFile, options.KeyFile, err)
 		}
 		server.Certificates = []inbound.CertificateSource{getCertificate}
-		server.tlsConfig = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
+		server.tlsConfig = &tls.Config{MinVersion: tls.VersionTLS13, GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return getCertificate(), nil }}
 	} else if !framing.IsLoopbackHost(host) {
 		return nil, fmt.Errorf("listen address %q: plaintext is allowed only on a loopback address; any other needs a certificate file and a key file", options.Address)
 	}

@@ -2,6 +2,7 @@ package webserver
 
 import (
 	"context"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -45,6 +46,12 @@ func TestTLS(t *testing.T) {
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusAccepted || response.TLS == nil {
 		t.Errorf("response has status %d and TLS state %v", response.StatusCode, response.TLS)
+	}
+	dialer := tls.Dialer{Config: issuer.Client().Transport.(*http.Transport).TLSClientConfig.Clone()}
+	dialer.Config.MaxVersion = tls.VersionTLS12
+	if connection, err := dialer.DialContext(t.Context(), "tcp", server.listener.Addr().String()); err == nil {
+		_ = connection.Close()
+		t.Error("the server negotiates TLS 1.2")
 	}
 }
 

@@ -3,6 +3,7 @@ package yamlfile
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
@@ -14,7 +15,7 @@ import (
 const (
 	// maxBytes bounds a file, both as it is written and with its aliases expanded.
 	maxBytes = 1 << 20
-	// maxDepth bounds the nesting on one line or in brackets. The parser's memory is quadratic in the depth.
+	// maxDepth bounds the nesting by brackets and by indentation. The parser's memory is quadratic in the depth.
 	maxDepth = 32
 )
 
@@ -39,22 +40,28 @@ func parseWithinLimits(content string) (*ast.File, error) {
 }
 
 func checkDepth(tokens token.Tokens) error {
-	bracketDepth, lineDepth, lineNumber := 0, 0, 0
+	bracketDepth := 0
+	var columns []int // of the open block collections, ascending
+	openCollection := func(column int) {
+		index, _ := slices.BinarySearch(columns, column)
+		columns = append(columns[:index], column)
+	}
 	for _, next := range tokens {
-		if next.Position.Line != lineNumber {
-			lineDepth, lineNumber = 0, next.Position.Line
-		}
 		switch next.Type {
 		case token.SequenceStartType, token.MappingStartType:
 			bracketDepth++
 		case token.SequenceEndType, token.MappingEndType:
 			bracketDepth = max(0, bracketDepth-1)
 		case token.SequenceEntryType, token.MappingKeyType:
-			lineDepth++
+			openCollection(next.Position.Column)
+		case token.MappingValueType:
+			if bracketDepth == 0 && next.Prev != nil {
+				openCollection(next.Prev.Position.Column)
+			}
 		default:
 		}
-		if bracketDepth+lineDepth > maxDepth {
-			return fmt.Errorf("line %d: nesting exceeds the limit of %d levels", lineNumber, maxDepth)
+		if bracketDepth+len(columns) > maxDepth {
+			return fmt.Errorf("line %d: nesting exceeds the limit of %d levels", next.Position.Line, maxDepth)
 		}
 	}
 	return nil

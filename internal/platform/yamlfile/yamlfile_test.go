@@ -47,6 +47,20 @@ func TestExpansionBeyondTheLimitsIsRefused(t *testing.T) {
 	}
 }
 
+func TestNestingByIndentationIsLimited(t *testing.T) {
+	for _, line := range []string{"a:\n", "-\n"} {
+		for depth, isAccepted := range map[int]bool{maxDepth: true, maxDepth + 1: false} {
+			var content strings.Builder
+			for level := range depth {
+				content.WriteString(strings.Repeat(" ", level) + line)
+			}
+			if _, err := parseWithinLimits(content.String()); (err == nil) != isAccepted {
+				t.Errorf("%d levels of %q give the error %v; expected acceptance %t", depth, line, err, isAccepted)
+			}
+		}
+	}
+}
+
 func TestAliasesWithinTheLimitsAreExpanded(t *testing.T) {
 	var target struct{ First, Second map[string]int }
 	err := Decode([]byte("# comment\nfirst: &base {a: 1}\nsecond: {<<: *base, b: 2}\n"), &target)

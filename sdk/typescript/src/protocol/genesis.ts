@@ -1,4 +1,4 @@
-import type { Hex } from "./bytes.js";
+import { type Hex, ZERO_HASH } from "./bytes.js";
 import { check, tryCall } from "./check.js";
 import {
   bool,
@@ -18,6 +18,7 @@ import {
 import { Endpoint, LogConfiguration, validateConfiguration, validateMembers } from "./configuration.js";
 import { buildStatement, hashBytes } from "./hash.js";
 import { convertFromJson, convertToJson, findMismatch, parseJson } from "./json.js";
+import { validatePublicKey } from "./signature.js";
 
 const MIN_VALIDATORS = 4;
 /** The most validators that a ledger may have. */
@@ -101,6 +102,7 @@ export function decodeGenesis(text: string): Genesis {
   validateLedger(ledger);
   validateMembers(validators, []);
   validateConfiguration(log);
+  for (const server of log.servers) if (server.publicKey !== ZERO_HASH) validatePublicKey(server.publicKey);
   const identity = {
     devnet,
     finality: ledger.finality,
