@@ -2,6 +2,7 @@ package audit_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -117,4 +118,37 @@ func TestOmittedHeadIsOverdueAfterAReplacedBranchAndARestart(t *testing.T) {
 		t.Fatalf("epoch 0 is %s; expected unverified", verdicts[0].Outcome)
 	}
 	testutil.ExpectFailure(t, err)
+}
+
+// Members 0 and 1 cosign a head of an honest provider, which member 2 gets only after epoch 1. Faulty member 3 reports
+// epoch 0 overdue in every block. The reporters have a real omission, which ends well before the deadline.
+func TestEndedOmissionAndFalseReportsOnlyDelayAVerdict(t *testing.T) {
+	for name, reporters := range map[string][]int{"every honest member saw it": {0, 1, 2}, "no cosigner saw it": {2}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			proposal := forkPadded(c.server, 3)
+			proposeLog(proposal, c.members[:2]...)
+			for _, m := range c.members[:2] {
+				m.core.Cosign()
+			}
+			c.members[3].core = nil
+			reportOverdue := func(index int) {
+				c.submitTransaction(fmt.Sprint("aggregator", index), protocol.Transaction{Report: &protocol.Report{
+					Overdue: &protocol.OverdueReport{Height: c.getHeight(), Reason: protocol.ReasonCommitmentMissing},
+				}})
+			}
+			for c.getHeight() < 2*c.genesis.Ledger.EpochBlocks {
+				reportOverdue(3)
+				for _, index := range reporters {
+					if state := c.getState(c.getHeight()); state.OpenEpoch > 0 && state.GetSlot(c.members[index].key.Public(), 0).OverdueCount < c.genesis.Ledger.DeadlineBlocks/2 {
+						reportOverdue(index)
+					}
+				}
+				c.runBlocks(1)
+			}
+			c.server = proposal
+			c.finishEpoch(2)
+			c.requireOutcomes("consistent", "consistent", "consistent")
+		})
+	}
 }

@@ -12,8 +12,10 @@ const maxGraceBlocks = 4
 
 // GetGraceBlocks returns how long an omission may last before the first overdue report. That is
 // at most half of the blocks that an epoch has beyond the window, the deadline, finality and a fork.
+// It also makes up for a deadline below protocol.MinDeadlineBlocks, which earlier releases accepted.
 func GetGraceBlocks(p protocol.LedgerParameters) uint64 {
-	return min(maxGraceBlocks, (p.EpochBlocks-p.WindowBlocks-p.DeadlineBlocks-p.ConfirmationDepth-protocol.MaxForkDepth)/2)
+	spareBlocks := p.EpochBlocks - p.WindowBlocks - p.DeadlineBlocks - p.ConfirmationDepth - protocol.MaxForkDepth
+	return max(min(maxGraceBlocks, spareBlocks/2), protocol.MinDeadlineBlocks-min(protocol.MinDeadlineBlocks, p.DeadlineBlocks))
 }
 
 // ledgerTime is a tip as this node saw it.
@@ -31,10 +33,14 @@ type deadline struct {
 	closeTimes map[uint64]ledgerTime
 	// catchUpHeight is the tip height until which this node may lack entries because of its own downtime, or 0.
 	catchUpHeight uint64
+	// idleBlockBudget is the number of further blocks without a backlog that end the catch-up before catchUpHeight.
+	idleBlockBudget uint64
 
 	// startHeight is the tip height of the first omission for epoch, the first undecided one, or 0.
 	// After this node's ok, each new omission has its own grace period.
 	epoch, startHeight uint64
+	// reportCount bounds the reports for epoch that the ledger has counted or can still count.
+	reportCount uint64
 	// reports has that of epoch first.
 	reports []protocol.OverdueReport
 	// laterView has been missing since laterTime. It is kept until it is provided.
@@ -42,8 +48,13 @@ type deadline struct {
 	laterTime ledgerTime
 }
 
-// setTip takes each update of the ledger. hasNewWrites compares tip with the previous one.
-func (d *deadline) setTip(tip *contract.LogState, height uint64, hasNewWrites bool) {
+// setTip takes each update of the ledger. hasNewWrites compares tip with the previous one, and hasBacklog is that of LogStatus.
+func (d *deadline) setTip(tip *contract.LogState, height uint64, hasNewWrites, hasBacklog bool) {
+	if height > d.now.height && !hasBacklog && d.idleBlockBudget > 0 {
+		if d.idleBlockBudget--; d.idleBlockBudget == 0 {
+			d.endCatchUp()
+		}
+	}
 	if d.now.height = height; hasNewWrites {
 		d.now.writeBlockCount++
 	}
@@ -56,13 +67,15 @@ func (d *deadline) setTip(tip *contract.LogState, height uint64, hasNewWrites bo
 }
 
 // addDowntime takes the number of blocks before the tip in which this node was absent, and gives it as many to catch up.
+// At most an epoch of those may pass without a backlog, which allows for the start of the transfer and for pauses in it.
 func (d *deadline) addDowntime(blockCount uint64) {
 	if blockCount > 0 {
 		d.catchUpHeight = max(d.catchUpHeight+blockCount, d.now.height) + blockCount
+		d.idleBlockBudget = min(d.idleBlockBudget+blockCount, d.parameters.EpochBlocks)
 	}
 }
 
-func (d *deadline) endCatchUp() { d.catchUpHeight = 0 }
+func (d *deadline) endCatchUp() { d.catchUpHeight, d.idleBlockBudget = 0, 0 }
 
 func (d *deadline) isCatchingUp() bool { return d.now.height < d.catchUpHeight }
 
@@ -85,10 +98,15 @@ func (d *deadline) trackLaterView(largest protocol.Checkpoint, providedSize uint
 	return d.laterView, d.laterTime
 }
 
-// listReports returns the reports of omitted, which may be none, for epoch through lastEpoch. hasReportedOK concerns epoch.
-func (d *deadline) listReports(omitted omission, epoch, lastEpoch uint64, hasReportedOK bool) []protocol.OverdueReport {
+// listReports returns the reports of omitted, which may be none, for epoch through lastEpoch. slot is this node's, and honestCount an honest member's, for epoch.
+// An adopted omission never takes this node's count beyond honestCount. So members cannot sustain each other's reports after the omission has ended.
+func (d *deadline) listReports(omitted omission, epoch, lastEpoch uint64, slot contract.Slot, honestCount uint64) []protocol.OverdueReport {
 	previous := d.reports
-	if d.reports = nil; d.epoch != epoch || (omitted.reason == 0 && hasReportedOK) {
+	if d.epoch != epoch {
+		d.reportCount = 0
+	}
+	d.reportCount = min(max(d.reportCount, slot.OverdueCount), slot.OverdueCount+contract.OverdueHeightTolerance)
+	if d.reports = nil; d.epoch != epoch || (omitted.reason == 0 && slot.OK.Size > 0) {
 		d.epoch, d.startHeight = epoch, 0
 	}
 	if omitted.reason != 0 && d.startHeight == 0 {
@@ -98,7 +116,9 @@ func (d *deadline) listReports(omitted omission, epoch, lastEpoch uint64, hasRep
 	case omitted.reason == 0 || !d.hasGraceEnded(d.startHeight):
 	case len(previous) > 0 && previous[0].Epoch == epoch && previous[0].Height == d.now.height:
 		d.reports = previous
+	case omitted.isAdopted && d.reportCount >= honestCount:
 	default:
+		d.reportCount++
 		for reported := epoch; reported <= lastEpoch; reported++ {
 			d.reports = append(d.reports, protocol.OverdueReport{Epoch: reported, Height: d.now.height, Reason: omitted.reason, Unaccounted: omitted.unaccounted})
 		}

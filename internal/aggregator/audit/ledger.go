@@ -27,7 +27,7 @@ func (c *Core) UpdateLedger(update LedgerUpdate) {
 	if c.tip != nil {
 		openEpoch = min(c.tip.OpenEpoch, update.Tip.OpenEpoch, c.header.epoch)
 	}
-	c.deadline.setTip(update.Tip, update.TipHeight, c.tip != nil && update.Tip.LedgerWrites > c.tip.LedgerWrites)
+	c.deadline.setTip(update.Tip, update.TipHeight, c.tip != nil && update.Tip.LedgerWrites > c.tip.LedgerWrites, c.log.HasBacklog)
 	c.tip, c.final, c.tipHeight, c.finalHeight = update.Tip, update.Final, update.TipHeight, update.FinalHeight
 	c.recordTakeover(update.FinalProof)
 	c.recordFinalPolicy()

@@ -177,6 +177,7 @@ func TestDowntimeExtendsTheDeferral(t *testing.T) {
 	c.finishEpoch(6)
 	c.setReplayStopped(true)
 	for _, m := range c.members {
+		m.log.status.HasBacklog = true
 		c.startMember(m)
 	}
 	c.finishEpoch(12)

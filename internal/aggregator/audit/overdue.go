@@ -12,6 +12,8 @@ type omission struct {
 	unaccounted *protocol.Checkpoint
 	// neededSize is the size of the log that settles ReasonLogWithheld.
 	neededSize uint64
+	// isAdopted says that this node cannot tell the omission from its own lag, and follows the reports of f+1 members.
+	isAdopted bool
 }
 
 // findOmission returns the omission for the first undecided epoch, if that is closed.
@@ -31,11 +33,11 @@ func (c *Core) findOmission() omission {
 	case unknown != nil && unknown.Size > latest.Size:
 		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: unknown}
 	case unknown != nil:
-		return omission{protocol.ReasonLogWithheld, unknown, max(unknown.Size, requiredSize)}
+		return omission{reason: protocol.ReasonLogWithheld, unaccounted: unknown, neededSize: max(unknown.Size, requiredSize)}
 	case latest.Size < requiredSize:
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	case providedSize < requiredSize:
-		return omission{protocol.ReasonLogWithheld, &latest.Checkpoint, c.findCoveringSize(requiredSize)}
+		return omission{reason: protocol.ReasonLogWithheld, unaccounted: &latest.Checkpoint, neededSize: c.findCoveringSize(requiredSize)}
 	case c.followsHandover(epoch) && c.areStoppedHeadsOverdue():
 		return omission{reason: protocol.ReasonViewUnresolved}
 	case slices.ContainsFunc(c.tip.ListUnresolvedViews(epoch), func(view protocol.Checkpoint) bool { return !c.isViewArchived(view) }):
@@ -44,18 +46,22 @@ func (c *Core) findOmission() omission {
 		return omission{reason: protocol.ReasonWriteWithheld}
 	}
 	// Without another branch, slow peers will cosign the head too, and it then becomes due.
-	if c.omitsCosignedHead(epoch, latest.Size) && (c.hasOtherBranch(latest.Size) || c.isOverdueAtPeer(epoch)) {
-		return omission{reason: protocol.ReasonCommitmentMissing}
-	}
-	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.
-	// The same holds once this node has replaced its own branch, until a commitment reaches that branch's size.
-	if (c.confirmations.isLogBehind(c.nowMillis) || (c.suspension.retained.Size > latest.Size && c.lacksRetainedHead())) && c.isOverdueAtPeer(epoch) {
+	omitsHead := c.omitsCosignedHead(epoch, latest.Size)
+	if omitsHead && c.hasOtherBranch(latest.Size) {
 		return omission{reason: protocol.ReasonCommitmentMissing}
 	}
 	if later := c.findLaterOmission(providedSize); later.reason != 0 {
 		return later
 	}
-	return c.findOmittedProof()
+	if omitted := c.findOmittedProof(); omitted.reason != 0 {
+		return omitted
+	}
+	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.
+	// The same holds once this node has replaced its own branch, until a commitment reaches that branch's size.
+	if (omitsHead || c.confirmations.isLogBehind(c.nowMillis) || (c.suspension.retained.Size > latest.Size && c.lacksRetainedHead())) && c.getHonestOverdueCount(epoch) > 0 {
+		return omission{reason: protocol.ReasonCommitmentMissing, isAdopted: true}
+	}
+	return omission{}
 }
 
 // findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
@@ -73,7 +79,7 @@ func (c *Core) findCoveringSize(size uint64) uint64 {
 func (c *Core) findOmittedProof() omission {
 	for _, held := range c.views[:c.searchViews(c.getCheckpointedSize()+1)] {
 		if held.proofRequestCount*probeIntervalMillis > maxWaitEpochs*c.getEpochMillis()+probeIntervalMillis {
-			return omission{protocol.ReasonLogWithheld, new(held.Checkpoint), held.Size}
+			return omission{reason: protocol.ReasonLogWithheld, unaccounted: new(held.Checkpoint), neededSize: held.Size}
 		}
 	}
 	return omission{}
@@ -89,7 +95,7 @@ func (c *Core) findLaterOmission(providedSize uint64) omission {
 	case later.Size > c.tip.LatestCommitment().Size:
 		return omission{reason: protocol.ReasonViewUnresolved, unaccounted: &later}
 	default:
-		return omission{protocol.ReasonLogWithheld, &later, c.findCoveringSize(later.Size)}
+		return omission{reason: protocol.ReasonLogWithheld, unaccounted: &later, neededSize: c.findCoveringSize(later.Size)}
 	}
 }
 
@@ -112,11 +118,13 @@ func (c *Core) findLaterView(providedSize uint64) (largest protocol.Checkpoint) 
 // listOverdueReports returns the overdue reports for the tip. isPostingProofs says that this node relays a proof.
 func (c *Core) listOverdueReports(omitted omission, isPostingProofs bool) []protocol.OverdueReport {
 	epoch := c.tip.NextEpoch
-	isCatchingUp := omitted.reason == protocol.ReasonLogWithheld && c.deadline.isCatchingUp() && !c.isOverdueAtPeer(epoch)
-	if isCatchingUp || (isPostingProofs && c.deadline.mayAwaitLedger(c.deadline.closeTimes[epoch]) && c.hasVerdictInputs(epoch)) {
+	honestCount := c.getHonestOverdueCount(epoch)
+	// A node that catches up still follows its peers. Otherwise a server could keep it behind, and so delay the verdict together with one faulty member.
+	omitted.isAdopted = omitted.isAdopted || (omitted.reason == protocol.ReasonLogWithheld && c.deadline.isCatchingUp())
+	if (omitted.isAdopted && honestCount == 0) || (isPostingProofs && c.deadline.mayAwaitLedger(c.deadline.closeTimes[epoch]) && c.hasVerdictInputs(epoch)) {
 		omitted = omission{}
 	}
-	reports := c.deadline.listReports(omitted, epoch, c.findLastOverdueEpoch(), c.tip.GetSlot(c.self, epoch).OK.Size > 0)
+	reports := c.deadline.listReports(omitted, epoch, c.findLastOverdueEpoch(), c.tip.GetSlot(c.self, epoch), honestCount)
 	if len(reports) > 0 && omitted.reason != protocol.ReasonWriteWithheld {
 		c.recordOverdue(epoch, omitted)
 	}
@@ -139,21 +147,20 @@ func (c *Core) findLastOverdueEpoch() uint64 {
 	return lastEpoch
 }
 
-// isOverdueAtPeer reports whether f+1 members of this node's group, and so an honest one, have reported epoch overdue.
-// Without that, a server could keep a restarted node behind, and so delay the verdict together with one faulty member.
-func (c *Core) isOverdueAtPeer(epoch uint64) bool {
+// getHonestOverdueCount returns the number of overdue reports for epoch that f+1 members of this node's group, and so an honest one, have reached.
+func (c *Core) getHonestOverdueCount(epoch uint64) uint64 {
 	configuration := c.tip.ConfigurationAt(epoch)
 	index, _, found := configuration.FindAggregator(c.self)
 	if !found {
-		return false
+		return 0
 	}
-	group, reporterCount := configuration.AggregatorGroups[index], 0
-	for _, member := range group {
-		if c.tip.GetSlot(member.PublicKey, epoch).OverdueCount > 0 {
-			reporterCount++
-		}
+	group := configuration.AggregatorGroups[index]
+	counts := make([]uint64, len(group))
+	for position, member := range group {
+		counts[position] = c.tip.GetSlot(member.PublicKey, epoch).OverdueCount
 	}
-	return reporterCount > len(group)-group.Quorum()
+	slices.Sort(counts)
+	return counts[group.Quorum()-1]
 }
 
 // hasVerdictInputs reports whether this node holds everything that epoch needs from

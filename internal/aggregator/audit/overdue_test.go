@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -104,4 +106,51 @@ func TestSlowLinksMakeNoHonestServerUnverified(t *testing.T) {
 	if overdueCount := c.countReports(isOverdue); overdueCount > 0 {
 		t.Errorf("%d overdue reports were sent; expected none", overdueCount)
 	}
+}
+
+func TestOutageOfTheAggregatorsDefersAWithheldLogOnlyWhileTheyReplay(t *testing.T) {
+	const outageEpochCount = 4
+	for name, backlogEpochCount := range map[string]uint64{"nothing to replay": 0, "a backlog of two epochs": 2} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 0)
+			epochBlocks := c.genesis.Ledger.EpochBlocks
+			setBacklog := func(hasBacklog bool) {
+				for _, m := range c.members {
+					m.log.status.HasBacklog = hasBacklog
+				}
+			}
+			c.runBlocks(2)
+			c.setReplayStopped(true)
+			c.attestView(writeKey(c.server, "key", "withheld"), 0, 1, 2)
+			c.suspendMembers(len(c.members), c.getHeight()+outageEpochCount*epochBlocks, true)
+			setBacklog(true)
+			c.runBlocks(backlogEpochCount * epochBlocks)
+			if overdueCount := c.countReports(isOverdue); overdueCount > 0 {
+				t.Errorf("%d overdue reports were sent during the replay; expected none", overdueCount)
+			}
+			setBacklog(false)
+			c.runToHeight(c.getHeight() + 3*epochBlocks/2 + protocol.MaxForkDepth)
+			if verdicts, _ := c.listFinalRecords(); len(verdicts) == 0 || verdicts[0].Reason != protocol.ReasonLogWithheld {
+				t.Errorf("the final verdicts are %v; expected epoch 0 to be unverified with log_withheld", verdicts)
+			}
+		})
+	}
+}
+
+func TestShortDeadlineOfAnEarlierReleaseAllowsForALateCommitment(t *testing.T) {
+	c := newIdleCluster(t, 0)
+	ledger := &c.genesis.Ledger
+	ledger.DeadlineBlocks, ledger.EpochBlocks = 1, ledger.WindowBlocks+1+ledger.ConfirmationDepth+protocol.MaxForkDepth
+	c.contract, c.mempool = contract.New(c.genesis, nil), [][]byte{protocoltest.SignUpgrade(c.genesis, contract.LatestRulesVersion)}
+	c.blocks = []block{{state: c.contract.GetGenesisState()}}
+	for _, m := range c.members {
+		c.startMember(m)
+	}
+	c.runToHeight(ledger.WindowEndHeight(0) - 2)
+	c.isPostingStopped, c.isCommitmentHidden = true, true
+	c.attestView(writeKey(c.server, "key", "second"), 0, 1, 2)
+	c.runToHeight(ledger.WindowEndHeight(0) + 3)
+	c.isPostingStopped, c.isCommitmentHidden = false, false
+	c.runBlocks(ledger.ConfirmationDepth + protocol.MaxForkDepth)
+	c.requireOutcomes("consistent")
 }

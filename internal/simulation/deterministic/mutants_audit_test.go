@@ -72,7 +72,7 @@ var adversaryMutants = map[string]mutant{
 		{auditPath + "overdue.go", " && c.deadline.mayAwaitLedger(c.deadline.closeTimes[epoch])", ""},
 		{"internal/ledger/consensus/selection.go", "s.selectFairly(classes[api.ClassRegistered], quota)", "s.selectInOrder(classes[api.ClassRegistered], quota)"},
 	}},
-	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "if isCatchingUp || ", "if c.log.Size < c.log.Proposal.Head.Size || isCatchingUp || "}}},
+	"lag_defers_a_cheated_epoch": {Timeliness, []patch{{auditPath + "overdue.go", "if (omitted.isAdopted && ", "if c.log.Size < c.log.Proposal.Head.Size || (omitted.isAdopted && "}}},
 	"lag_discards_receipts": {Conviction, []patch{
 		{auditPath + "receipts.go", "selected := c.selectReceipt(upload.Observations)", "if c.log.Size < c.log.Proposal.Head.Size {\nreturn true\n}\nselected := c.selectReceipt(upload.Observations)"},
 	}},
