@@ -9,6 +9,8 @@ const (
 	maxClockJump = 8
 	// comparisonSlots is how long a comparison lasts, and how long a peer's report counts.
 	comparisonSlots = 8
+	// maxClockSkew is the largest difference of two agreeing clocks in a report, including its transit time.
+	maxClockSkew = 2
 )
 
 // clockState relates the validator's slot to its clock. The two are normally equal. But a chain can only continue in
@@ -20,6 +22,11 @@ type clockState struct {
 	tickCount uint64
 	// comparisonEnd is the tickCount until which the validator asks for its peers' slots.
 	comparisonEnd uint64
+	// isUncertain says that the peers may be any number of slots ahead. The clock has stepped back, or forward
+	// during a lead. Neither moves the slot accordingly, and either can hide a pause of the process.
+	isUncertain bool
+	// stoppedSlot is the latest slot in which the clock was before the ledger's start, where it measures no time.
+	stoppedSlot uint64
 }
 
 // slotEstimate is a peer's slot, relative to this validator's.
@@ -27,6 +34,8 @@ type slotEstimate struct {
 	difference int64
 	// expiry is the tickCount from which the estimate does not count.
 	expiry uint64
+	// followsStep says that the peer's clock dates the report after the latest step of this validator's clock.
+	followsStep bool
 }
 
 // StartSlot takes the slot that the clock shows, and reports whether a new slot has begun.
@@ -37,6 +46,9 @@ func (c *Core) StartSlot(clockSlot uint64) bool {
 	}
 	c.clock.slot = clockSlot
 	c.clock.tickCount++
+	if clockSlot < previous || (hasLead && clockSlot > previous+1) {
+		c.recordClockStep(previous)
+	}
 	next := c.slot
 	if clockSlot > previous && clockSlot%leadDecaySlots != 0 {
 		next++
@@ -64,7 +76,7 @@ func (c *Core) GetSlot() uint64 { return c.slot }
 func (c *Core) startSlotComparison() { c.clock.comparisonEnd = c.clock.tickCount + comparisonSlots }
 
 func (c *Core) requestSlotReports() {
-	if c.clock.tickCount < c.clock.comparisonEnd || c.recovery.isActive {
+	if c.clock.tickCount < c.clock.comparisonEnd || c.recovery.isActive || c.clock.isUncertain {
 		c.sendSlotReport(Broadcast, true)
 	}
 }
@@ -84,8 +96,42 @@ func (c *Core) receiveSlotReport(from int, report *SlotReport) {
 	if report.RequestsReply {
 		c.sendSlotReport(from, false)
 	}
-	c.peers[from].slotEstimate = slotEstimate{difference: c.estimateDifference(report), expiry: c.clock.tickCount + comparisonSlots}
+	c.peers[from].slotEstimate = slotEstimate{
+		difference: c.estimateDifference(report), expiry: c.clock.tickCount + comparisonSlots,
+		followsStep: max(report.ClockSlot, c.clock.slot)-min(report.ClockSlot, c.clock.slot) <= maxClockSkew,
+	}
 	c.adoptPeersSlot()
+	c.clock.isUncertain = c.clock.isUncertain && !c.isSlotConfirmed()
+}
+
+func (c *Core) recordClockStep(previousClockSlot uint64) {
+	if c.clock.isUncertain = true; previousClockSlot == 0 {
+		c.clock.stoppedSlot = c.slot
+	}
+	for index := range c.peers {
+		c.peers[index].slotEstimate.followsStep = false
+	}
+}
+
+// isSlotConfirmed reports whether a quorum, with this validator, has not passed its slot since the latest step.
+// Every quorum that has made a block final has a correct member in that one.
+func (c *Core) isSlotConfirmed() bool {
+	validatorCount := 1
+	for _, peer := range c.peers {
+		if peer.slotEstimate.followsStep && peer.slotEstimate.difference <= 0 {
+			validatorCount++
+		}
+	}
+	return validatorCount >= c.genesis.GetValidatorQuorum()
+}
+
+// getLatestSlot returns the latest slot that a count of the real time since the final block can have reached, if the validator knows it.
+func (c *Core) getLatestSlot() (slot uint64, isKnown bool) {
+	finalSlot, hasLead := c.tree.final.Header.Slot, c.slot > c.clock.slot
+	if slot = c.slot; hasLead {
+		slot += 1 + subtractSaturating(c.slot, finalSlot)/leadDecaySlots
+	}
+	return slot, !c.clock.isUncertain && finalSlot >= c.clock.stoppedSlot && (c.clock.slot > 0 || !hasLead)
 }
 
 // estimateDifference discounts the one slot by which a report can differ because of clock skew or its transit time.
@@ -135,6 +181,7 @@ func (c *Core) moveToSlot(slot uint64) {
 		c.votes.startSlot = max(c.votes.startSlot, subtractSaturating(slot, c.clock.tickCount))
 	} else {
 		c.votes.startSlot, c.recovery.nextSyncSlot = min(c.votes.startSlot, slot), 0
+		c.clock.stoppedSlot = min(c.clock.stoppedSlot, slot)
 		for index := range c.peers {
 			c.peers[index].nextSyncSlot, c.peers[index].lastHeardSlot = 0, min(c.peers[index].lastHeardSlot, slot)
 		}

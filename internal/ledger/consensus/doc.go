@@ -40,6 +40,9 @@
 // ahead reports that slot, and does not vote until the ledger reaches it. A validator with an old disk relies on its clock and its peers'
 // slots.
 //
+// A step back of the clock, or forward during a lead, can hide a pause of the process. The validator then signs no status for relays until
+// a quorum with agreeing clocks has confirmed its slot.
+//
 // # The mempool
 //
 //   - a log's first evidence: arrival. Waiting writes: 4 blocks per log. When it is full: 429.

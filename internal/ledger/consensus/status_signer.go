@@ -13,21 +13,24 @@ type StatusSigner struct {
 	// expirySlot is a slot of the validator's own clock, in which its lag reaches maxLagSlots.
 	// A relay chooses the signers, so without the lag one partitioned validator and the faulty ones would renew an old status forever.
 	expirySlot, maxLagSlots uint64
+	// clockSlot is the reading of that clock from which expirySlot was derived. An earlier reading says nothing about the lag.
+	clockSlot uint64
 }
 
 // GetStatusSigner returns the signer of the status after the final block.
 func (c *Core) GetStatusSigner() StatusSigner {
-	if c.err != nil || c.recovery.isActive {
+	slot, isSlotKnown := c.getLatestSlot()
+	if c.err != nil || c.recovery.isActive || !isSlotKnown {
 		return StatusSigner{}
 	}
 	maxLagSlots := c.genesis.Ledger.GetMaxStatusLag()
-	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+c.genesis.Ledger.ConfirmationDepth+maxLagSlots, c.slot)
-	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots}
+	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+c.genesis.Ledger.ConfirmationDepth+maxLagSlots, slot)
+	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots, c.clock.slot}
 }
 
 // SignStatus answers api.RouteSignStatus while the validator's clock shows clockSlot.
 func (s *StatusSigner) SignStatus(clockSlot uint64, request protocol.StatusRequest) (*api.SignedStatus, error) {
-	if s.status == nil || clockSlot >= s.expirySlot {
+	if s.status == nil || clockSlot < s.clockSlot || clockSlot >= s.expirySlot {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "this validator is catching up, or has no recent final block")
 	}
 	lagSlots := subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)

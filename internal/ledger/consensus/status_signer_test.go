@@ -25,3 +25,77 @@ func TestOnlyAValidatorWithARecentFinalBlockSignsItsStatus(t *testing.T) {
 		t.Error("a recovering validator signs its status")
 	}
 }
+
+func TestClockThatWasSetBackDoesNotReduceTheLag(t *testing.T) {
+	c := newRunningCluster(t)
+	core := c.members[0].core
+	core.StartSlot(c.getSlot() + 2*c.genesis.Ledger.EpochBlocks)
+	if signed, err := new(core.GetStatusSigner()).SignStatus(c.getSlot(), protocol.StatusRequest{}); err == nil {
+		t.Errorf("LagSlots is %d for a final block that is 2 epochs old; expected a refusal", signed.LagSlots)
+	}
+}
+
+func (c *cluster) isSigningStatus(m *member) bool {
+	_, err := new(m.core.GetStatusSigner()).SignStatus(c.readClock(m), protocol.StatusRequest{})
+	return err == nil
+}
+
+func TestPauseDuringALeadCountsTowardTheLag(t *testing.T) {
+	c := newCluster(t, 4, protocol.FinalityQuorum, 1)
+	c.stepClocks(c.members, slotsPerHour)
+	c.runSlots(40)
+	c.stepClocks(c.members, 0)
+	c.requireRecovery()
+	paused := c.members[0]
+	core, earlierReport := paused.core, &SlotReport{Slot: paused.core.GetSlot(), ClockSlot: c.getSlot()}
+	paused.core, paused.side = nil, 1
+	c.runSlots(2 * c.genesis.Ledger.EpochBlocks)
+	paused.core = core
+	c.runSlots(1)
+	if c.isSigningStatus(paused) {
+		t.Fatal("the validator signs its status after a pause of 2 epochs")
+	}
+	for from := 1; from < len(c.members); from++ {
+		core.Receive(from, &Message{SlotReport: earlierReport})
+	}
+	if c.isSigningStatus(paused) {
+		t.Fatal("reports from before the pause make the validator sign its status")
+	}
+	core.Receive(1, &Message{SlotReport: &SlotReport{Slot: core.GetSlot(), ClockSlot: c.getSlot()}})
+	core.Receive(2, &Message{SlotReport: &SlotReport{Slot: c.members[2].core.GetSlot(), ClockSlot: c.getSlot()}})
+	if c.isSigningStatus(paused) {
+		t.Fatal("one faulty peer's report makes the validator sign its status")
+	}
+	paused.side = 0
+	if c.runSlots(recoverySlots); !c.isSigningStatus(paused) {
+		t.Error("the validator has caught up, and does not sign its status")
+	}
+}
+
+func TestCorrectedClocksDoNotStopTheSigningOfStatuses(t *testing.T) {
+	c := newCluster(t, 4, protocol.FinalityQuorum, 1)
+	c.step += 2 * slotsPerHour * stepsPerSlot
+	c.runSlots(40)
+	c.members[3].core = nil
+	c.stepClocks(c.members, -slotsPerHour)
+	c.runSlots(10)
+	c.stepClocks(c.members, 0)
+	c.runSlots(2)
+	for _, m := range c.listRunning() {
+		if !c.isSigningStatus(m) {
+			t.Errorf("validator %d does not sign its status 2 slots after the correction", m.index)
+		}
+	}
+}
+
+func TestClockBeforeTheStartOfTheLedgerSignsNoStatus(t *testing.T) {
+	c := newRunningCluster(t)
+	c.stepClocks(c.members, -slotsPerHour)
+	if c.runSlots(2 * c.genesis.Ledger.EpochBlocks); c.isSigningStatus(c.members[0]) {
+		t.Error("the validator signs its status although its clock has shown slot 0 for 2 epochs")
+	}
+	c.stepClocks(c.members, 0)
+	if c.requireRecovery(); !c.isSigningStatus(c.members[0]) {
+		t.Error("the validator does not sign its status after the correction")
+	}
+}

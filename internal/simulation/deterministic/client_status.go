@@ -133,7 +133,8 @@ func (w *world) checkRelayedStatus(c *client, accepted *protocol.LogStatus, sent
 	// The bound is stated here, not imported, so that the check notices a change to the production value.
 	maxAge := w.plan.confirmationDepth + min(lagSlots, w.plan.confirmationDepth+epochBlocks/2)
 	for _, block := range slices.Backward(w.observer.finalChain) {
-		if block.header.Slot+maxAge > sentSlot {
+		// During a lead, a header's slot is later than the true one. The block's finality then dates it, to within a slot of each clock.
+		if block.header.Slot+maxAge > sentSlot && block.finalSlot+lagSlots+2 > sentSlot {
 			continue
 		}
 		if old := block.getLog(); accepted.LatestConfiguration().Descriptor == w.identity.LogDescriptor &&

@@ -123,6 +123,8 @@ func (w *world) injectFault(kind faultKind, durationSlots uint64) bool {
 		return w.reserveLedger(new(uint64(1))) && w.replaceValidatorDisk(durationSlots)
 	case faultClockStep:
 		return w.reserveLedger(&durationSlots) && w.stepValidatorClocks(durationSlots)
+	case faultValidatorPause:
+		return w.pauseValidator(durationSlots)
 	case faultAggregatorCrash:
 		return w.injectCrash(drawElement(w.random, w.aggregators...).process, durationSlots)
 	case faultAggregatorDisk:

@@ -1,14 +1,13 @@
 package deterministic
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-// TestKnownFailingSeeds replays one seed of each open violation. A change of the
-// workloads can hide one, so find another seed before removing its known issue.
+// TestKnownFailingSeeds replays one seed of each violation that a sweep has found. All of them are fixed.
+// A change of the workloads can hide one, so each also has a test of its core.
 func TestKnownFailingSeeds(t *testing.T) {
 	testutil.RequireLongTests(t)
 	for name, seed := range map[string]uint64{
@@ -18,11 +17,9 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"epoch has no verdict":                 9119489,
 	} {
 		t.Run(name, func(t *testing.T) {
-			var err error
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
-				err = fmt.Errorf("seed %d: %w", seed, violation)
+				t.Errorf("seed %d: %v", seed, violation)
 			}
-			testutil.ExpectFailure(t, err)
 		})
 	}
 }

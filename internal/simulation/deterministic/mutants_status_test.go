@@ -12,3 +12,7 @@ var statusMutants = map[string]mutant{
 	"status_hides_its_lag":         {Suspension, []patch{{"internal/ledger/consensus/status_signer.go", "subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)", "uint64(0)"}}},
 	"status_skips_the_aggregators": {Rule, []patch{{"internal/client/status/check.go", "check.askedMemberCount < t.GetMemberCount()", "false"}}},
 }
+
+var clockMutants = map[string]mutant{
+	"status_lag_omits_a_pause": {Suspension, []patch{{"internal/ledger/consensus/clock.go", "!c.clock.isUncertain && finalSlot", "finalSlot"}}},
+}

@@ -18,7 +18,9 @@ type observedBlock struct {
 	parent *observedBlock
 	// sentSlot is the true time of the block, whatever the clock of its leader showed.
 	sentSlot uint64
-	state    api.State
+	// finalSlot is the true time at which a correct validator first made the block final.
+	finalSlot uint64
+	state     api.State
 	// transactions are those that had an effect.
 	transactions []*protocol.Transaction
 	records      [][]byte
@@ -132,6 +134,7 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 		return
 	}
 	w := o.world
+	block.finalSlot = w.getSlot()
 	o.finalChain, o.finalRecords = append(o.finalChain, block), append(o.finalRecords, block.records...)
 	for _, data := range block.records {
 		switch record := decodeRecord(data); {

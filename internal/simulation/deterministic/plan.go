@@ -157,6 +157,8 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.addSlowSource()
 	case WorkloadWriters:
 		p.addContendingWriters()
+	case WorkloadClocks:
+		p.addValidatorPauses(random)
 	case WorkloadHandover:
 		p.scheduleHandover(random)
 	case WorkloadAudit:

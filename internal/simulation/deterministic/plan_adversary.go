@@ -34,6 +34,8 @@ const (
 	WorkloadSlowSource Workload = "slow-source"
 	// WorkloadWriters has an honest provider, and only clients that write the same key.
 	WorkloadWriters Workload = "writers"
+	// WorkloadClocks pauses validators, also while the ledger's slots lead their clocks.
+	WorkloadClocks Workload = "clocks"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
@@ -43,6 +45,9 @@ func selectWorkload(seed uint64) Workload {
 	}
 	if seed%52 == 17 {
 		return WorkloadReports
+	}
+	if seed%52 == 43 {
+		return WorkloadClocks
 	}
 	if seed%11 == 10 {
 		return WorkloadAudit

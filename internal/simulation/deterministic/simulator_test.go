@@ -80,7 +80,7 @@ func runSeed(t *testing.T, seed uint64, options Options) Result {
 // requireCoverage fails if the workload no longer reaches a case that the checks are for.
 func requireCoverage(t *testing.T, totals map[string]int) {
 	expected := []string{
-		"finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "aggregator replacement", "crash during a sync",
+		"fault " + string(faultValidatorPause), "finality quorum", "finality depth", "faulty validator process", "faulty aggregator", "forged transaction", "aggregator replacement", "crash during a sync",
 		"poster's tip height decreased", "direct attestation", "cheated client attested", "verdict consistent", "verdict convicted", "verdict unverified",
 		"evidence equivocation", "evidence invalid_entry", "evidence stale_read", "evidence rollback",
 		"cluster of 3 voters", "cluster of 5 voters", "read replica", "server snapshot", "diverged replica stopped", "abandoned session", "relayed attestation",

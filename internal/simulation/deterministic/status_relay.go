@@ -96,6 +96,8 @@ func (v *validator) signStatus(request protocol.StatusRequest) (*api.SignedStatu
 		}
 		return v.world.forgeStatus(v.index, first, request), true
 	}
-	signed, err := new(v.core.GetStatusSigner()).SignStatus(v.world.getSlot(), request)
+	// checkRelayedStatus counts true slots, which a clock that is behind would understate by its error.
+	clockSlot := max(v.world.getSlot(), v.core.ApplyClockStep(v.world.getSlot()))
+	signed, err := new(v.core.GetStatusSigner()).SignStatus(clockSlot, request)
 	return signed, err == nil
 }

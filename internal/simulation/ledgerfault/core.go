@@ -46,12 +46,17 @@ func (c *Core) isInOutage() bool {
 	return c.clockSlot >= c.outage.StartSlot && c.clockSlot < c.outage.EndSlot
 }
 
+// ApplyClockStep returns the slot that the validator's clock shows in trueSlot.
+func (c *Core) ApplyClockStep(trueSlot uint64) uint64 {
+	if trueSlot < c.clockStep.EndSlot {
+		return uint64(max(0, int64(trueSlot)+c.clockStep.Slots))
+	}
+	return trueSlot
+}
+
 // Tick replaces consensus.Core.Tick.
 func (c *Core) Tick(clockSlot uint64) {
-	if c.clockSlot = clockSlot; clockSlot < c.clockStep.EndSlot {
-		clockSlot = uint64(max(0, int64(clockSlot)+c.clockStep.Slots))
-	}
-	if !c.StartSlot(clockSlot) {
+	if c.clockSlot = clockSlot; !c.StartSlot(c.ApplyClockStep(clockSlot)) {
 		return
 	}
 	mayPropose, mayInclude := !c.isInOutage() || !c.outage.HaltBlocks, !c.isInOutage()
