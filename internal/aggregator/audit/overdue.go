@@ -56,12 +56,16 @@ func (c *Core) findOmission() omission {
 	if omitted := c.findOmittedProof(); omitted.reason != 0 {
 		return omitted
 	}
-	// Peers with a confirmed head of another branch withhold their ok, so a verdict needs this node's report too.
-	// The same holds once this node has replaced its own branch, until a commitment reaches that branch's size.
-	if (omitsHead || c.confirmations.isLogBehind(c.nowMillis) || (c.suspension.retained.Size > latest.Size && c.lacksRetainedHead())) && c.getHonestOverdueCount(epoch) > 0 {
+	if (omitsHead || c.mayLackConfirmedHead(latest.Size)) && c.getHonestOverdueCount(epoch) > 0 {
 		return omission{reason: protocol.ReasonCommitmentMissing, isAdopted: true}
 	}
 	return omission{}
+}
+
+// mayLackConfirmedHead reports whether peers may withhold their ok for a confirmed head of another branch, so that a verdict needs this node's report too.
+// That also holds once this node has replaced its own branch, until committedSize reaches that branch's size.
+func (c *Core) mayLackConfirmedHead(committedSize uint64) bool {
+	return c.confirmations.isLogBehind(c.nowMillis) || (c.suspension.retained.Size > committedSize && c.lacksRetainedHead())
 }
 
 // findCoveringSize returns the size of the first commitment at the tip that has at least size entries, or size if there is none.
