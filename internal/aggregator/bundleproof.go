@@ -39,13 +39,17 @@ func (a *aggregator) handleBundleProof(ctx context.Context, request *protocol.Bu
 	return proof, err
 }
 
-func (a *aggregator) handleLogProof(_ context.Context, request *protocol.LogProofRequest) (wire.Message, error) {
+func (a *aggregator) handleLogProof(ctx context.Context, request *protocol.LogProofRequest) (wire.Message, error) {
 	isFound := false
-	proveRanges := func(source *proofSource) (wire.Message, error) {
+	proveRanges := func(source *proofSource) (proof wire.Message, err error) {
 		if isFound = source.logID == request.Log; !isFound {
 			return nil, protocol.Errorf(protocol.CodeNotFound, "this aggregator does not have log %s", request.Log)
 		}
-		return source.store.AnswerProof(&request.ProofRequest, protocol.Checkpoint{})
+		err = source.store.RetryWithHashes(ctx, func() (err error) {
+			proof, err = source.store.AnswerProof(&request.ProofRequest, protocol.Checkpoint{})
+			return err
+		})
+		return proof, err
 	}
 	proof, err := proveRanges(a.proofs)
 	for index := 0; index < len(a.earlierLogs) && !isFound; index++ {

@@ -6,9 +6,12 @@ import (
 	"path/filepath"
 	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -60,7 +63,15 @@ func (a *aggregator) serveEarlierLog(earlier *earlierLog) (err error) {
 	}
 	identity, path := protocol.NewLog(configurations.ListConfigurations()[0].Descriptor, a.cache), a.getGenerationPath(earlier.generation)
 	source := &proofSource{logID: identity.ID, archive: earlier.archive}
-	if source.store, err = openLogStore(path, directory.Options{Log: identity}); err != nil {
+	options := directory.Options{Log: identity}
+	if a.config.ObjectStorage != nil {
+		bucket, err := objectstore.NewBucket(*a.config.ObjectStorage, identity.ID, prometheus.NewRegistry()) // The metrics are those of the current log.
+		if err != nil {
+			return err
+		}
+		options.HashArchive = bucket.NewHashArchive(earlier.ctx)
+	}
+	if source.store, err = openLogStore(path, options); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, source.store.Close()) }()

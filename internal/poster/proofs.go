@@ -44,8 +44,8 @@ func ListMissingProofs(tip *contract.LogState, candidate *protocol.Commitment, l
 		if view.Size > heads[len(heads)-1].Size {
 			continue
 		}
-		// A view whose hashes are in object storage must not delay the commitment or the other views.
-		if _, err := protocol.ProveRanges([]uint64{view.Size}, readNode); !protocol.HasCode(err, protocol.CodeUnavailable) {
+		// A view whose hashes are in object storage, or yet to be copied, must not delay the commitment or the other views.
+		if _, err := protocol.ProveRanges([]uint64{view.Size}, readNode); !protocol.HasCode(err, protocol.CodeUnavailable) && !protocol.HasCode(err, protocol.CodePruned) {
 			sizes = append(sizes, view.Size)
 		}
 	}

@@ -40,7 +40,7 @@ func (r *replica) admitWithHashes(call *inbound.Call, views *protocol.ViewList, 
 // readAuditedNode is a protocol.NodeReader that starts to load an archived node for a later call.
 func (r *replica) readAuditedNode(node protocol.NodeID) (protocol.Hash, error) {
 	hash, err := r.store.ReadNode(node)
-	r.store.StartHashLoad(err, directory.LoadForAudit)
+	r.store.StartAuditLoad(err)
 	return hash, err
 }
 

@@ -97,8 +97,12 @@ func (r *replica) deleteStore() error {
 	return os.RemoveAll(obsoletePath)
 }
 
-func (r *replica) answerPrefix(_ context.Context, request *protocol.TreeHead) (wire.Message, error) {
-	head, err := r.store.HeadAt(min(request.Size, r.store.Size()))
+func (r *replica) answerPrefix(ctx context.Context, request *protocol.TreeHead) (wire.Message, error) {
+	var head protocol.TreeHead
+	err := r.store.RetryWithHashes(ctx, func() (err error) {
+		head, err = r.store.HeadAt(min(request.Size, r.store.Size()))
+		return err
+	})
 	return &head, err
 }
 

@@ -153,11 +153,10 @@ func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest)
 }
 
 func (r *replica) proveUnderHead(ctx context.Context, head protocol.TreeHead, positions []uint64) (proof protocol.RangeProof, err error) {
-	if err := r.checkHead(head); err != nil {
-		return protocol.RangeProof{}, err
-	}
 	err = r.store.RetryWithHashes(ctx, func() (err error) {
-		proof, err = protocol.ProveRanges(protocol.NormalizeCuts(head.Size, positions...), r.store.ReadNode)
+		if err = r.checkHead(head); err == nil {
+			proof, err = protocol.ProveRanges(protocol.NormalizeCuts(head.Size, positions...), r.store.ReadNode)
+		}
 		return err
 	})
 	return proof, err
@@ -165,7 +164,9 @@ func (r *replica) proveUnderHead(ctx context.Context, head protocol.TreeHead, po
 
 // checkHead returns an error unless head is a prefix of the log that is not empty.
 func (r *replica) checkHead(head protocol.TreeHead) error {
-	if actual, err := r.store.HeadAt(head.Size); err != nil || actual != head || head.Size == 0 {
+	if actual, err := r.store.HeadAt(head.Size); errors.Is(err, api.ErrHashesArchived) {
+		return err
+	} else if err != nil || actual != head || head.Size == 0 {
 		return protocol.Errorf(protocol.CodeUnavailable, "this replica's log has no prefix of size %d and root %s", head.Size, head.Root)
 	}
 	return nil

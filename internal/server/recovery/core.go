@@ -7,6 +7,7 @@
 package recovery
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -195,9 +196,10 @@ func (c *Core) listLedgerHeads() []protocol.TreeHead {
 	return heads
 }
 
+// lacksHead is false for a head whose hashes are archived. Anyone can name one, and the log has the audited entries of that size, so no wait could add any.
 func (c *Core) lacksHead(expected protocol.TreeHead) bool {
 	actual, err := c.config.Log.HeadAt(expected.Size)
-	return expected.Size > 0 && (err != nil || actual != expected)
+	return expected.Size > 0 && !errors.Is(err, api.ErrHashesArchived) && (err != nil || actual != expected)
 }
 
 // AddServedHead takes the response to one of HeadQueries, or zero if the call failed.

@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -22,7 +23,7 @@ const (
 	tileBytes        = TileWidth * len(protocol.Hash{})
 	// archivedLevel is the level of the tile key that marks a group as archived.
 	archivedLevel = 255
-	// maxTileLoads run at once for each LoadClass. A failed one keeps its slot for failedLoadDelay.
+	// maxTileLoads run at once for each loadClass. A failed one keeps its slot for failedLoadDelay.
 	maxTileLoads    = 64
 	failedLoadDelay = time.Second
 	// auditTileCount is above the number of views that the ledger keeps open.
@@ -32,36 +33,34 @@ const (
 // HashArchive returns byteCount bytes of a group from offset on.
 type HashArchive func(group uint64, offset, byteCount int) ([]byte, error)
 
-// LoadClass separates the loads that a verdict needs from those that anyone can cause.
-type LoadClass int
+// loadClass separates the loads that a verdict needs from those that anyone can cause.
+type loadClass int
 
 // Classes of loads.
 const (
-	LoadForClient LoadClass = iota
-	LoadForAudit
+	loadForClient loadClass = iota
+	loadForAudit
 )
 
-// archivedError is the result of reading an archived tile that is not in memory. No read waits for the archive.
+// archivedError is the result of reading an archived tile that is not in memory. The read starts its load, and does not wait.
 type archivedError struct {
 	tree *hashTree
 	id   tileID
 	root protocol.Hash
 }
 
-var errArchived = protocol.Errorf(protocol.CodeUnavailable, "that part of the log's hashes is not loaded from object storage yet")
-
-func (e *archivedError) Error() string { return errArchived.Error() }
-func (e *archivedError) Unwrap() error { return errArchived }
+func (e *archivedError) Error() string { return api.ErrHashesArchived.Error() }
+func (e *archivedError) Unwrap() error { return api.ErrHashesArchived }
 
 type tileLoad struct {
 	done chan struct{}
 	err  error
 }
 
-// tileLoader holds the running loads of each LoadClass.
+// tileLoader holds the running loads of each loadClass.
 type tileLoader struct {
 	mutex sync.Mutex
-	loads [LoadForAudit + 1]map[tileID]*tileLoad
+	loads [loadForAudit + 1]map[tileID]*tileLoad
 }
 
 func newAuditTiles() *lru.Cache[tileID, *tile] {
@@ -79,11 +78,11 @@ func (t *hashTree) isArchived(id tileID) (bool, error) {
 	return t.database.get(t.keyspace.makeTileKey(makeGroupMarker(id.index/TileWidth)), new(tileHashes))
 }
 
-// StartHashLoad starts to load the archived hashes that caused err, if any, so that a later read succeeds.
-func (s *Store) StartHashLoad(err error, class LoadClass) { s.startTileLoad(err, class) }
+// StartAuditLoad loads the archived hashes that caused err, if any, in a slot and into a cache that no client can take.
+func (s *Store) StartAuditLoad(err error) { s.startTileLoad(err, loadForAudit) }
 
 // startTileLoad returns nil if err has another cause or the class has no free slot.
-func (s *Store) startTileLoad(err error, class LoadClass) *tileLoad {
+func (s *Store) startTileLoad(err error, class loadClass) *tileLoad {
 	missing, isArchived := errors.AsType[*archivedError](err)
 	if !isArchived || s.options.HashArchive == nil {
 		return nil
@@ -110,7 +109,7 @@ func (s *Store) startTileLoad(err error, class LoadClass) *tileLoad {
 	return loads[missing.id]
 }
 
-func (s *Store) loadTile(missing *archivedError, class LoadClass) error {
+func (s *Store) loadTile(missing *archivedError, class loadClass) error {
 	bottomRow, err := s.readArchivedTiles(missing.id.index, 1)
 	if err != nil {
 		return err
@@ -119,7 +118,7 @@ func (s *Store) loadTile(missing *archivedError, class LoadClass) error {
 	if loaded.nodes[1] != missing.root { // It is no fault of the local disk.
 		return protocol.Errorf(protocol.CodeUnavailable, "tile %d in object storage does not hash to its parent node", missing.id.index)
 	}
-	if missing.tree.cached.Add(missing.id, loaded); class == LoadForAudit {
+	if missing.tree.cached.Add(missing.id, loaded); class == loadForAudit {
 		missing.tree.auditTiles.Add(missing.id, loaded)
 	}
 	return nil
@@ -128,7 +127,7 @@ func (s *Store) loadTile(missing *archivedError, class LoadClass) error {
 // readArchivedTiles returns the unverified hashes of tileCount tiles of one group.
 func (s *Store) readArchivedTiles(firstIndex uint64, tileCount int) (tileHashes, error) {
 	if s.options.HashArchive == nil {
-		return nil, errArchived
+		return nil, api.ErrHashesArchived
 	}
 	content, err := s.options.HashArchive(firstIndex/TileWidth, int(firstIndex%TileWidth)*tileBytes, tileCount*tileBytes)
 	if err != nil || len(content) != tileCount*tileBytes {
@@ -145,7 +144,7 @@ func (s *Store) readArchivedTiles(firstIndex uint64, tileCount int) (tileHashes,
 func (s *Store) RetryWithHashes(ctx context.Context, read func() error) error {
 	err := read()
 	for range maxTileLoads {
-		load := s.startTileLoad(err, LoadForClient)
+		load := s.startTileLoad(err, loadForClient)
 		if load == nil {
 			break
 		}
@@ -167,7 +166,7 @@ func (s *Store) CheckHashesLoaded(sizes []uint64) error {
 	hashes := s.current.Load().hashes
 	for _, size := range sizes {
 		if size%TileWidth != 0 && size < hashes.size.Load() {
-			if _, err := hashes.getTile(tileID{0, size / TileWidth}); errors.Is(err, errArchived) {
+			if _, err := hashes.getTile(tileID{0, size / TileWidth}); errors.Is(err, api.ErrHashesArchived) {
 				return err
 			}
 		}

@@ -7,7 +7,7 @@ import (
 )
 
 // AddCheckpoint compares an unverified checkpoint with a replayed log, and durably makes it Status.Checkpoint if it is larger.
-// It ignores one beyond the log or below its hashes, and returns ErrOtherBranch for one that conflicts.
+// It ignores one beyond the log or below its hashes, and returns ErrOtherBranch for one that conflicts. It may return api.ErrHashesArchived.
 func (s *Store) AddCheckpoint(checkpoint protocol.Checkpoint) error {
 	if status := s.GetStatus(); checkpoint.Size == 0 || checkpoint.Size > status.Head.Size || checkpoint == status.Checkpoint {
 		return nil

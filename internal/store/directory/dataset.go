@@ -97,6 +97,7 @@ func (s *Store) loadDataset(stored state) (*dataset, error) {
 		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}, map[string]*protocol.Write{}, s.options.Log},
 	}
+	loaded.hashes.startLoad = func(err error) { s.startTileLoad(err, loadForClient) }
 	for _, step := range []func(*dataset, *state) error{s.loadLog, s.loadRegistrations, s.loadRotation, s.loadRecords} {
 		if err := step(loaded, &stored); err != nil {
 			loaded.free()

@@ -1,7 +1,7 @@
 package directory
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -70,6 +70,8 @@ type hashTree struct {
 	cached  *lru.Cache[tileID, *tile]
 	// auditTiles are archived tiles that no client can evict.
 	auditTiles *lru.Cache[tileID, *tile]
+	// startLoad, if set, takes each archivedError.
+	startLoad func(error)
 	// heads is a direct-mapped cache for HeadAt, because many clients attest to each checkpoint.
 	heads [cachedHeadCount]atomic.Pointer[protocol.TreeHead]
 }
@@ -224,8 +226,13 @@ func (t *hashTree) getTile(id tileID) (*tile, error) {
 		return nil, err
 	}
 	if !found {
-		if isArchived, err := t.isArchived(id); isArchived || err != nil {
-			return nil, cmp.Or[error](err, &archivedError{t, id, root})
+		if isArchived, err := t.isArchived(id); err != nil {
+			return nil, err
+		} else if isArchived {
+			if err = (&archivedError{t, id, root}); t.startLoad != nil {
+				t.startLoad(err)
+			}
+			return nil, err
 		}
 	}
 	if !found && id.index < t.base.Size>>id.getRoot().Level {
@@ -255,8 +262,15 @@ func readFrontier(size uint64, readNode protocol.NodeReader) (protocol.Frontier,
 	return protocol.Frontier{Size: size, Hashes: proof.Hashes}, nil
 }
 
-// ReadNode is a protocol.NodeReader. It returns CodeNotFound beyond the log's
-// size, CodePruned for a node that a bootstrap skipped, and CodeUnavailable for one that StartHashLoad must load first.
+// IsLookupMiss reports whether err of a Store says that an entry or hash is beyond the log, pruned, in a gap or
+// archived. Any peer can cause such a lookup, so it is no fault of the store and must not stop a node.
+func IsLookupMiss(err error) bool {
+	return !errors.Is(err, ErrCorrupt) &&
+		(protocol.HasCode(err, protocol.CodeNotFound) || protocol.HasCode(err, protocol.CodePruned) || protocol.HasCode(err, protocol.CodeUnavailable))
+}
+
+// ReadNode is a protocol.NodeReader. It returns CodeNotFound beyond the log's size, CodePruned for a node that
+// a Loader skipped, CodeUnavailable in a gap, api.ErrHashesArchived until an archived node is loaded, or a local fault.
 func (s *Store) ReadNode(node protocol.NodeID) (protocol.Hash, error) {
 	return s.current.Load().hashes.readNode(node)
 }

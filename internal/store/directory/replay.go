@@ -168,7 +168,7 @@ func (s *Store) ReplayDecoded(response *DecodedPage, commit Commit) (invalid *pr
 	return invalid, err
 }
 
-// checkPrefix compares head, which is no larger than the log, with the log if the hashes are retained.
+// checkPrefix compares head, which is no larger than the log, with the log if the hashes are retained. It may return api.ErrHashesArchived.
 func (s *Store) checkPrefix(head protocol.TreeHead) error {
 	local, err := s.HeadAt(head.Size)
 	switch {

@@ -47,6 +47,8 @@ type provider struct {
 	saved   wait.Value[protocol.TreeHead]
 	random  *rand.Rand
 	records map[string]protocol.WriteWithValue
+	// hashArchive is that of the holders.
+	hashArchive directory.HashArchive
 }
 
 func newProvider(t testing.TB) *provider {
@@ -134,6 +136,7 @@ func (p *provider) openHolder(fileSystem *crashdisk.Disk, server answerFunction,
 	h := &holder{provider: p, fileSystem: fileSystem}
 	store, err := directory.Open(directory.Options{
 		Path: "log", FileSystem: fileSystem, Log: p.log, MayLackValues: true, GetAgreedSize: func() uint64 { return p.saved.Load().Size },
+		HashArchive: p.hashArchive,
 		GetOptionalValuesSize: func() uint64 {
 			if h.omitsValues.Load() {
 				return math.MaxUint64

@@ -127,10 +127,10 @@ func (f *Follower) followEntries(ctx context.Context) error {
 	needsListing := f.store.Size() == 0 && f.auditor.GetProgress().TrustedSize > maxReplayedBacklog
 	for ; ctx.Err() == nil; needsListing = true {
 		if needsListing || f.store.NeedsInitialState() {
-			if err := f.loadListing(ctx); IsSourceError(err) {
-				f.network.Logger.Warn("cannot load the directory", "error", err)
-			} else if err != nil {
+			if err := f.loadListing(ctx); IsLocalFault(err) {
 				return err
+			} else if err != nil {
+				f.network.Logger.Warn("cannot load the directory", "error", err)
 			}
 		}
 		if f.store.NeedsInitialState() {

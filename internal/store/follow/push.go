@@ -158,7 +158,7 @@ func (f *Follower) replayPushed(ctx context.Context) error {
 // addPushedCheckpoint returns only a local fault.
 func (f *Follower) addPushedCheckpoint() error {
 	if checkpoint := f.pushedCheckpoint.Swap(nil); checkpoint != nil {
-		if err := f.addCheckpoint(*checkpoint); !IsSourceError(err) {
+		if err := f.addCheckpoint(*checkpoint); IsLocalFault(err) {
 			return err
 		}
 	}
@@ -174,7 +174,7 @@ func (f *Follower) appendPushed(pages []*receivedPage, end uint64) error {
 			f.lastPush.Store(&pushedReplay{time.Now(), int(page.getEnd() - min(previousSize, page.getEnd()))})
 		} else if errors.Is(err, directory.ErrMissingValue) {
 			f.lastPush.Store(nil) // The stream cannot continue the log, so the polls start at once.
-		} else if !IsSourceError(err) {
+		} else if IsLocalFault(err) {
 			return err
 		}
 	}

@@ -46,7 +46,13 @@ func SourceErrorf(format string, arguments ...any) error {
 	return SourceError{fmt.Errorf(format, arguments...)}
 }
 
-// IsSourceError reports whether err is the fault of another node. Any other error is a local fault.
+// IsLocalFault reports whether err is a failure of this node's disk or data, which ends a transfer.
+// Otherwise it is nil, the fault of a source, or a lookup of something that the source has named and the store cannot read now.
+func IsLocalFault(err error) bool {
+	return err != nil && !IsSourceError(err) && !directory.IsLookupMiss(err)
+}
+
+// IsSourceError reports whether err is the fault of another node.
 func IsSourceError(err error) bool {
 	_, isSource := errors.AsType[SourceError](err)
 	return isSource || errors.Is(err, directory.ErrWrongData) || errors.Is(err, directory.ErrOtherBranch) || errors.Is(err, directory.ErrMissingValue)

@@ -71,7 +71,7 @@ func (t *Transfer) Run(ctx context.Context) error {
 		for _, attempt := range selected {
 			attempts.Go(func() {
 				defer attempt.cancel()
-				if err := t.Fetch(runCtx, attempt); err != nil && !IsSourceError(err) {
+				if err := t.Fetch(runCtx, attempt); IsLocalFault(err) {
 					stop(err)
 				} else if runCtx.Err() == nil {
 					attempt.finish(err)
@@ -164,7 +164,7 @@ func (a *Attempt) Report(byteCount int, isFull bool) (mayContinue bool) {
 	return !a.isRecorded
 }
 
-// finish records the end of the attempt, unless Report has. err is nil or the fault of the source.
+// finish records the end of the attempt, unless Report has. err is no local fault.
 func (a *Attempt) finish(err error) {
 	if a.isRecorded {
 		return
@@ -173,7 +173,7 @@ func (a *Attempt) finish(err error) {
 		return
 	}
 	t, result := a.transfer, Result{Outcome: OutcomeFailed}
-	if protocol.HasCode(err, protocol.CodePruned) {
+	if IsSourceError(err) && protocol.HasCode(err, protocol.CodePruned) {
 		result.Outcome = OutcomePruned
 	} else if errors.Is(err, errRedundant) {
 		result.Outcome = OutcomeRedundant

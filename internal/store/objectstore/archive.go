@@ -12,11 +12,13 @@ import (
 )
 
 // makeArchiveObject returns the object with the entry at index. Its check sets *decoded.
-func makeArchiveObject(store *directory.Store, index uint64, decoded *directory.Archive) object {
+func makeArchiveObject(ctx context.Context, store *directory.Store, index uint64, decoded *directory.Archive) object {
 	first := index - index%directory.ArchiveEntries
-	return object{name: fmt.Sprintf("entries/%020d", first), maxBytes: directory.MaxArchiveBytes, check: func(content []byte) (err error) {
-		*decoded, err = store.DecodeArchive(first, content)
-		return err
+	return object{name: fmt.Sprintf("entries/%020d", first), maxBytes: directory.MaxArchiveBytes, check: func(content []byte) error {
+		return store.RetryWithHashes(ctx, func() (err error) {
+			*decoded, err = store.DecodeArchive(first, content)
+			return err
+		})
 	}}
 }
 
@@ -34,7 +36,7 @@ func (b *Bucket) ArchiveEntries(ctx context.Context, store *directory.Store, end
 				if _, err := store.ReadEncodedEntries(first, first+stride); protocol.HasCode(err, protocol.CodePruned) {
 					return nil // The peers had pruned these entries before this replica could copy them.
 				}
-				return b.ensureObject(ctx, makeArchiveObject(store, first, new(directory.Archive)), func() ([]byte, error) { return store.EncodeArchive(first) })
+				return b.ensureObject(ctx, makeArchiveObject(ctx, store, first, new(directory.Archive)), func() ([]byte, error) { return store.EncodeArchive(first) })
 			})
 		}
 		if err := uploads.Wait(); err != nil {
@@ -48,7 +50,7 @@ func (b *Bucket) ArchiveEntries(ctx context.Context, store *directory.Store, end
 // the bucket lacks their archive, and CodeUnavailable if that is unreadable or wrong.
 func (b *Bucket) AnswerEntries(ctx context.Context, store *directory.Store, request *protocol.EntriesRequest, checkpoint protocol.Checkpoint) (*protocol.EntriesResponse, error) {
 	var archive directory.Archive
-	target := makeArchiveObject(store, request.Start, &archive)
+	target := makeArchiveObject(ctx, store, request.Start, &archive)
 	if _, err := b.download(ctx, target); errors.Is(err, errMissing) {
 		return nil, b.reportReadFailure(protocol.CodePruned, target, err)
 	} else if err != nil {

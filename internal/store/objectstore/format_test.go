@@ -8,5 +8,5 @@ import (
 )
 
 func TestFormatsMatchTheirFixture(t *testing.T) {
-	formattest.CompareWithFixture(t, map[string]any{"layout version": layoutVersion, "value name": makeValueObject(protocol.Hash{1}).name, "archive name": makeArchiveObject(nil, 2049, nil).name})
+	formattest.CompareWithFixture(t, map[string]any{"layout version": layoutVersion, "value name": makeValueObject(protocol.Hash{1}).name, "archive name": makeArchiveObject(t.Context(), nil, 2049, nil).name})
 }

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -61,6 +62,10 @@ func (s *memoryService) RoundTrip(request *http.Request) (*http.Response, error)
 		}
 		s.objects.Store(request.URL.Path, content.String())
 	} else if content, found := s.objects.Load(request.URL.Path); found && !s.refusesReads {
+		var first, last int
+		if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
+			content = content.(string)[first : last+1]
+		}
 		response.Body = io.NopCloser(linkReader{strings.NewReader(content.(string)), s.link, request})
 	} else {
 		response.StatusCode = http.StatusForbidden

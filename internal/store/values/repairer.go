@@ -155,8 +155,8 @@ func (r *Repairer) findAbsentValues(ctx context.Context) error {
 		})
 	})
 	inventory.runLocked(func() {
-		if inventory.omissionCount != omissionCount {
-			err = nil // The next scan has any error that a replacement of the store's content does not explain.
+		if inventory.omissionCount != omissionCount || protocol.HasCode(err, protocol.CodePruned) {
+			err = nil // The next scan has any error that pruning or a replacement of the store's content does not explain.
 		}
 	})
 	return err

@@ -1,0 +1,43 @@
+package objectstore
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func TestArchivedEntriesAreReadAfterTheirHashesAreArchived(t *testing.T) {
+	bucket, log := newMemoryBucket(t, new(memoryService)), protocol.NewLog(protocoltest.NewLog().LogDescriptor, nil)
+	options := directory.Options{Path: "store", FileSystem: vfs.NewMem(), Log: log, CacheBytes: 1 << 20, HashArchive: bucket.NewHashArchive(t.Context())}
+	store, err := directory.Open(options)
+	testutil.RequireNoError(t, err)
+	_, err = store.SequenceAll(make([]directory.Batch, directory.HashGroupEntries+directory.ArchiveEntries), directory.Commit{})
+	testutil.RequireNoError(t, err)
+	_, err = bucket.ArchiveEntries(t.Context(), store, directory.ArchiveEntries)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, store.Prune(store.Size()))
+	testutil.RequireNoError(t, bucket.archiveHashes(t.Context(), store, slog.New(slog.DiscardHandler)))
+	testutil.RequireNoError(t, store.Close())
+	store, err = directory.Open(options) // No tile is in memory.
+	testutil.RequireNoError(t, err)
+	defer store.Close()
+
+	if _, err := store.HeadAt(directory.HashGroupEntries - 1); !errors.Is(err, api.ErrHashesArchived) {
+		t.Fatalf("HeadAt returned error %v; expected that the hashes are archived", err)
+	}
+	const start = 10
+	response, err := bucket.AnswerEntries(t.Context(), store, &protocol.EntriesRequest{Start: start}, log.SignCheckpoint(store.GetStatus().Head, protocoltest.NewKey("server")))
+	testutil.RequireNoError(t, err)
+	if page, err := follow.NewPage(start, *response); err != nil || page.End.Size != directory.ArchiveEntries {
+		t.Fatalf("the page has %d entries and error %v; expected those up to index %d", len(response.Entries), err, directory.ArchiveEntries)
+	}
+}
