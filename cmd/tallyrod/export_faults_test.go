@@ -1,12 +1,14 @@
 package main
 
 import (
+	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -43,6 +46,18 @@ func TestLongSavedStateOutlivesTheAudit(t *testing.T) {
 	c.expectContains(c.runCommand(migrateArguments+" --without-aggregators --prepare-only --output-directory unused --mirror-directory lost"), `"replayed":1`)
 
 	c.killNode(aggregators[0])
+	isBlocked := make(chan struct{})
+	testutil.RunInBackground(t.Context(), t, func(ctx context.Context) error { // The servers withhold the saved state.
+		markBlocked := sync.OnceFunc(func() { close(isBlocked) })
+		defer markBlocked()
+		if _, err := c.cluster.Inject(ctx, devnet.Fault{
+			Kind: devnet.FaultBlockRoutes, Role: deployment.RoleServer, Count: 3, Duration: time.Hour, InboundRoutes: []string{protocol.RouteRecordsAt}, OnStart: markBlocked,
+		}); ctx.Err() == nil {
+			return err
+		}
+		return nil
+	})
+	<-isBlocked
 	_, message := c.runWithCode(exitFailure, "", migrateArguments+" --without-aggregators")
 	c.expectContains(message, "--trust-provider")
 	c.startSuccessor(" --without-aggregators --trust-provider")

@@ -54,6 +54,8 @@ func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.
 			return err
 		} else if err := d.fetchRecords(source); err != nil || d.remainingCount == 0 {
 			return err
+		} else if err := d.fetchSavedRecords(source); err != nil || d.remainingCount == 0 {
+			return err
 		}
 		return cmp.Or(d.unavailableErr, follow.SourceErrorf("it lacks %d values", d.remainingCount))
 	})
@@ -143,6 +145,24 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 			listedThrough = protocol.HashKey(page.Records[len(page.Records)-1].Write.Key)
 		}
 		if err := d.storeValues(source, page.Records); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchSavedRecords asks for the state at the saved head where the node has listed a later write, which may never be confirmed.
+func (d *valueDownload) fetchSavedRecords(source *mirror.PacedSource) error {
+	for index := range d.missing {
+		missing := &d.missing[index]
+		if missing.isFetched || !missing.isSuperseded {
+			continue
+		}
+		var page protocol.RecordsResponse
+		request := &protocol.RecordsAtRequest{Size: d.state.saved.Size, RecordsRequest: protocol.RecordsRequest{After: follow.DecrementHash(missing.keyHash), WithValues: true}}
+		if source.Source(protocol.RouteRecordsAt, request, &page) != nil {
+			return nil //nolint:nilerr // fetchRecords has this node's answer.
+		} else if err := d.storeValues(source, page.Records); err != nil {
 			return err
 		}
 	}

@@ -100,6 +100,7 @@ func (l *ledgerFollower) handleUpdate(ctx context.Context, update rpc.Update) er
 	r.setConfigurations(active, view.final.ListConfigurations()...)
 	r.relay.SetConfiguration(view.final.FindAcknowledgingConfiguration(r.node.Genesis.Ledger, view.tipHeight, view.finalHeight))
 	r.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
+	r.updateStoredLog(view)
 	var postsCommitments bool
 	r.sequencer.update(func(core *sequencingCore, _ time.Duration) { postsCommitments = core.SetLedger(view.tip) })
 	r.confirmer.update(func(core *cosigningCore, _ time.Duration) { core.SetLedger(view.tip, view.final) })

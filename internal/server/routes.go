@@ -42,9 +42,10 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteConfirmation, maxQueryBytes, r.newConfirmationHandler())
 	public.Handle(api.RouteOffer, api.MaxOfferBytes, inbound.Blocking(r.handleOffer))
 	public.Handle(protocol.RouteCommitment, protocol.MaxCommitmentRequestBytes, inbound.Blocking(r.ledger.answerCommitment))
-	public.Handle(protocol.RouteEntries, maxQueryBytes, serveQuery(r, r.answerEntries))
-	public.Handle(protocol.RouteProof, maxQueryBytes, serveQuery(r, r.answerProof))
-	public.Handle(protocol.RouteRecords, maxQueryBytes, serveQuery(r, r.answerRecords))
+	public.Handle(protocol.RouteEntries, maxQueryBytes, serveStoredLog(r, r.answerEntries))
+	public.Handle(protocol.RouteProof, maxQueryBytes, serveStoredLog(r, r.answerProof))
+	public.Handle(protocol.RouteRecords, maxQueryBytes, serveStoredLog(r, r.answerRecords))
+	public.Handle(protocol.RouteRecordsAt, maxQueryBytes, serveStoredLog(r, r.answerRecordsAt))
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Handle(protocol.RouteServerState, 0, serveQuery(r, r.answerServerState))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))
@@ -59,10 +60,20 @@ func (r *replica) registerRoutes() {
 	peers.Handle(routeFinalState, 0, inbound.BlockingWire(r.ledger.answerFinalState))
 }
 
-// serveQuery adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
+// serveQuery is serveStoredLog for an answer that could be stale, so it also needs a log that has become current.
 func serveQuery[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) inbound.Handler {
-	return inbound.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
+	return serveStoredLog(r, func(ctx context.Context, request Request) (response Response, err error) {
 		if r.getAgreedHeadSize() == 0 {
+			return response, errNoCheckpoint
+		}
+		return answer(ctx, request)
+	})
+}
+
+// serveStoredLog adapts a function that reads the store. A local fault is CodeUnavailable, because another replica can answer.
+func serveStoredLog[T any, Request wire.Pointer[T], Response wire.Message](r *replica, answer func(context.Context, Request) (Response, error)) inbound.Handler {
+	return inbound.BlockingWire(func(ctx context.Context, request Request) (wire.Message, error) {
+		if r.getAgreedHeadSize() == 0 && r.getProvingSize() == 0 {
 			return nil, errNoCheckpoint
 		}
 		var response Response
@@ -125,8 +136,8 @@ func (r *replica) answerEntries(ctx context.Context, request *api.PageRequest) (
 	if request.WithValues && r.isUplinkReserved() {
 		return nil, errDelegated
 	}
-	getSize := r.getCheckpointSize
-	if request.AcceptsProposal {
+	getSize := r.getProvingSize
+	if request.AcceptsProposal && r.getAgreedHeadSize() > 0 {
 		getSize = r.getAgreedHeadSize
 	}
 	if getSize() < request.Start+fullPageEntries {
@@ -140,7 +151,7 @@ func (r *replica) answerEntries(ctx context.Context, request *api.PageRequest) (
 	}
 	isArchived := r.bucket != nil && request.Start < r.store.GetStatus().FirstIndex
 	return readPage(ctx, r, isArchived || request.WithValues, func() (*api.Page, error) {
-		checkpoint := r.confirmer.getCheckpoint()
+		checkpoint := r.getProvingCheckpoint()
 		if isArchived {
 			return api.NewPage(r.bucket.AnswerEntries(ctx, r.store, &request.EntriesRequest, checkpoint))
 		}
@@ -149,7 +160,7 @@ func (r *replica) answerEntries(ctx context.Context, request *api.PageRequest) (
 }
 
 func (r *replica) answerProof(_ context.Context, request *protocol.ProofRequest) (*protocol.ProofResponse, error) {
-	return r.store.AnswerProof(request, r.confirmer.getCheckpoint())
+	return r.store.AnswerProof(request, r.getProvingCheckpoint())
 }
 
 func (r *replica) proveUnderHead(ctx context.Context, head protocol.TreeHead, positions []uint64) (proof protocol.RangeProof, err error) {
@@ -173,6 +184,9 @@ func (r *replica) checkHead(head protocol.TreeHead) error {
 }
 
 func (r *replica) answerRecords(ctx context.Context, request *protocol.RecordsRequest) (*protocol.RecordsResponse, error) {
+	if r.getAgreedHeadSize() == 0 { // The caller could not get a later entry.
+		return r.answerRecordsAt(ctx, &protocol.RecordsAtRequest{Size: r.getProvingSize(), RecordsRequest: *request})
+	}
 	return readPage(ctx, r, request.WithValues, func() (*protocol.RecordsResponse, error) {
 		response, err := r.store.AnswerRecords(request)
 		if err != nil {

@@ -125,7 +125,6 @@ func (s *sequencer) handleEvent(event func(*sequencingCore, time.Duration)) (eff
 	effects, s.err = s.core.TakeEffects()
 	if status := s.core.GetStatus(); status != *s.getStatus() {
 		s.status.Store(new(status))
-		s.replica.agreedSize.Store(status.AgreedSize)
 	}
 	for _, message := range effects.Messages {
 		if peer := s.replica.node.Peer(message.To); peer != nil && len(message.Data) > maxOneWayBytes {

@@ -26,6 +26,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/platform/logconfig"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/quota"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/internal/server/cluster"
 	"github.com/tallyrod/tallyrod/internal/server/queue"
@@ -100,8 +101,7 @@ type replica struct {
 	pageSlots              map[pageClass]*semaphore.Weighted
 	aggregatorDisks        aggregatorDisks
 
-	// agreedSize is that of the sequencer's status, for the store, which opens first.
-	agreedSize atomic.Uint64
+	storedLog wait.Value[storedLog]
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
 	drainTimeout  time.Duration
@@ -204,7 +204,7 @@ func (r *replica) open(ctx context.Context) error {
 
 func (r *replica) openStore(ctx context.Context) (err error) {
 	options := directory.Options{Path: r.getPath(storeDirectoryName), FileSystem: r.config.fileSystem, Log: r.log, CacheBytes: r.config.CacheBytes}
-	options.GetAgreedSize = r.agreedSize.Load
+	options.GetAgreedSize = r.getSavedSize
 	options.BeforeConversion = r.exemptStoredBatches
 	if r.config.ObjectStorage != nil {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {

@@ -7,7 +7,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// An aggregator keeps the records and values at the saved head, because after a conviction no later state can be verified.
+// A node keeps the records and values at the saved head, because after a conviction, or without aggregators, no later state can be verified.
 
 // findVersionAt returns the version and the links of a key at log size size. position has its links at version.
 func (d *dataset) findVersionAt(version uint64, position links, size uint64) (uint64, links, error) {

@@ -42,6 +42,8 @@ func (s *Store) Prune(belowIndex uint64) error {
 	firstIndex, replacedSize := scanned.state.Load().FirstIndex, uint64(wire.MaxUint)
 	if s.options.MayLackValues {
 		replacedSize = firstIndex // A later write may not be saved yet.
+	} else if s.options.GetAgreedSize != nil {
+		replacedSize = s.options.GetAgreedSize()
 	}
 	if _, err := s.deleteBlobReferences(scanned, s.database.newBatch(), firstIndex, replacedSize); err != nil {
 		return err

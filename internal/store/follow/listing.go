@@ -43,7 +43,7 @@ type Listing struct {
 	MinimumSize uint64
 	// IsInitialState loads the state of a successor log before its first entry.
 	IsInitialState bool
-	// IsAtMinimumSize loads the state at exactly MinimumSize, which only an aggregator provides, and only for the saved head.
+	// IsAtMinimumSize loads the state at exactly MinimumSize, which nodes provide only for the saved head. The peers come first, because they keep it for longer.
 	IsAtMinimumSize bool
 	// VerifyHead returns nil once the entries under head are known to be valid, or fails after a timeout.
 	VerifyHead func(ctx context.Context, head protocol.TreeHead) error
@@ -59,11 +59,11 @@ type Listing struct {
 // and relaxes those bounds only if no source meets them. If all sources fail, the error is a SourceError.
 func (l *Listing) Load(ctx context.Context) error {
 	servers, peers := l.ListSources()
-	if l.IsAtMinimumSize {
-		servers = nil
-	}
 	endpoints := slices.Concat(servers, peers)
 	rand.Shuffle(len(servers), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
+	if l.IsAtMinimumSize {
+		endpoints = slices.Concat(peers, endpoints[:len(servers)])
+	}
 	var problems error
 	for round, slack := 0, 1; round <= maxListingRelaxations; round, slack = round+1, slack*listingRelaxationFactor {
 		var abandoned []protocol.Endpoint
