@@ -5,10 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -28,29 +26,6 @@ const (
 	deletionRetryInterval = 500 * time.Millisecond
 )
 
-// readKeyList returns the distinct keys of input, which has one on each line that is not blank.
-func readKeyList(input io.Reader) (keys []string, err error) {
-	text, err := readListText(input)
-	if err != nil {
-		return nil, err
-	}
-	for index, line := range strings.Split(text, "\n") {
-		if trimmed := strings.TrimSpace(line); trimmed == "" {
-			continue
-		} else if trimmed != line {
-			return nil, fmt.Errorf("line %d: %q starts or ends with white space; remove it, or delete that key by itself", index+1, line)
-		} else if err := protocol.ValidateKey(line); err != nil {
-			return nil, fmt.Errorf("line %d: %w", index+1, err)
-		}
-		keys = append(keys, line)
-	}
-	if len(keys) == 0 {
-		return nil, errors.New("file has no keys")
-	}
-	slices.Sort(keys)
-	return slices.Compact(keys), nil
-}
-
 // bulkDeletion is the progress and the result of 'delete --file'.
 type bulkDeletion struct {
 	DeletedCount int `json:"deleted_count"`
@@ -60,7 +35,7 @@ type bulkDeletion struct {
 	State        client.WriteState `json:"state"`
 
 	allowsMissing bool
-	// signer, unless it is zero, keeps the records that another key has written.
+	// signer, unless it is zero, keeps the records that another key has written. The client then needs the fallback to the aggregators.
 	signer   protocol.PublicKey
 	keyCount int
 	// earlierWrites has each key's last write in the outbox at the start that has not failed.
@@ -148,7 +123,7 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 
 // isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload.
 func isRetryableDeletionError(err error) bool {
-	return (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome)) &&
+	return (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrDeletionPending)) &&
 		!errors.Is(err, client.ErrViolation) && !errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrUnauthorized)
 }
 
@@ -175,10 +150,10 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 	lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
 	defer cancel()
 	if !d.signer.IsZero() {
-		lookupCtx = ctx
+		lookupCtx = client.WithConfirmation(ctx, client.ConfirmationRequire)
 	}
 	items, err := c.GetMany(lookupCtx, queries)
-	if err != nil && !d.signer.IsZero() {
+	if err != nil && !d.signer.IsZero() { // The aggregators have not answered either.
 		return keys, err
 	} else if err != nil { // A provider must not stop the deletions by refusing the read.
 		items = make([]client.Item, len(keys))

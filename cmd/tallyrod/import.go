@@ -14,6 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/operations/transfer"
+	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -46,7 +47,7 @@ func newImportCommand() *cobra.Command {
 	var options transfer.ImportOptions
 	flags.addKeyFileFlag(command)
 	set.StringVar(&source.Prefix, "prefix", "", "`text` before every key, ending in a separator, such as the publisher's NAME/")
-	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths or keys that match this `pattern`, such as .git or '*.tmp'; repeatable")
+	set.StringArrayVar(&source.Exclude, "exclude", nil, "omit the paths, or keys without --prefix, that match this `pattern`, such as .git or '*.tmp'; repeatable")
 	set.StringArrayVar(&source.AllowSensitive, "allow-sensitive", nil, "publish what matches this `pattern` although it looks like a secret; repeatable")
 	set.StringArrayVar(&source.Last, "last", nil, "write the paths or keys that match this `pattern` after all others, such as a manifest that names them; repeatable")
 	deletesObsolete := set.Bool("delete", false, "finally delete the keys under --prefix that PATH lacks, except excluded ones")
@@ -95,7 +96,10 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 		return markUsageError(err)
 	}
 	options.Client, options.SavedTimeout = client.Options{SigningKey: key, Publisher: config.Publisher, Confirmation: config.Confirmation}, rpc.GetFinalityTimeout(genesis)
-	sourceOptions.KeyFile, sourceOptions.AllowUnverified = config.KeyFile, sourceOptions.AllowUnverified || options.DryRun
+	if _, err := keyfile.Load(config.KeyFile); err == nil { // The file of a key in ssh-agent is public.
+		sourceOptions.KeyFile = config.KeyFile
+	}
+	sourceOptions.AllowUnverified = sourceOptions.AllowUnverified || options.DryRun
 	source, err := transfer.OpenSource(command.Context(), sourceOptions)
 	if problems, isInputError := errors.AsType[*transfer.InputError](err); isInputError && problems.HasSensitive {
 		return newUsageError("%w\nAnyone can read an imported value, and nothing takes it back. --exclude PATTERN omits a file; --allow-sensitive PATTERN publishes it", err)
@@ -156,7 +160,7 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 
 func listObsoleteKeys(ctx context.Context, command *cobra.Command, configPath string, source *transfer.Source) (keys []string, err error) {
 	err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
-		return transfer.ListRecords(ctx, remote, func(record *protocol.WriteWithValue) error {
+		return transfer.ListRecords(ctx, remote, false, func(record *protocol.WriteWithValue) error {
 			if !record.Write.Tombstone && source.IsObsolete(record.Write.Key) {
 				keys = append(keys, record.Write.Key)
 			}

@@ -16,6 +16,8 @@ import (
 // maxListBytes admits about 800,000 publishers, or a million keys of 64 bytes.
 const maxListBytes = 64 << 20
 
+const byteOrderMark = "\ufeff"
+
 // openInput opens the file that paths names, or standard input if there is none or it is "-".
 // A read of standard input fails when the command is interrupted.
 func openInput(command *cobra.Command, paths []string) (io.ReadCloser, error) {
@@ -42,6 +44,6 @@ func readListText(input io.Reader) (string, error) {
 	} else if len(content) > maxListBytes {
 		return "", fmt.Errorf("file exceeds the limit of %d bytes", maxListBytes)
 	}
-	// Concatenated files have a byte-order mark before each part, and Excel for Mac may end lines with CR.
-	return strings.NewReplacer("\ufeff", "", "\r\n", "\n", "\r", "\n").Replace(string(content)), nil
+	// Excel for Mac may end lines with CR.
+	return strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), nil
 }

@@ -22,6 +22,7 @@ func newListCommand() *cobra.Command {
 		Short: "Print the verified, complete list of the keys that start with PREFIX",
 		Long: `Print each live key that starts with PREFIX, in order. An empty PREFIX lists every key.
 With --json each line also has the version, the signer and the value's hash.
+A key that a plain line would not show exactly is printed in quotes, with backslash escapes.
 
 The list is one state with every saved write, verified complete against its state root.
 That needs the records of the whole directory, without their values, whatever PREFIX is.`,
@@ -30,7 +31,7 @@ That needs the records of the whole directory, without their values, whatever PR
 	}
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		records, err := listRecords(command, flags.configPath, nil, func(record *protocol.Write) bool {
+		records, err := listRecords(command, flags.configPath, false, func(record *protocol.Write) bool {
 			return !record.Tombstone && strings.HasPrefix(record.Key, arguments[0])
 		})
 		if err != nil {
@@ -41,22 +42,16 @@ That needs the records of the whole directory, without their values, whatever PR
 	return command
 }
 
-// listRecords returns the selected records of one verified state, in key order. It extends the head of earlierRead, unless that is nil.
-func listRecords(command *cobra.Command, configPath string, earlierRead *client.Item, isSelected func(*protocol.Write) bool) (records []protocol.Write, err error) {
+// listRecords returns the selected records of one verified state, in key order.
+func listRecords(command *cobra.Command, configPath string, mustBeSaved bool, isSelected func(*protocol.Write) bool) (records []protocol.Write, err error) {
 	err = runWithRemote(command, configPath, func(_ *client.Config, remote *mirror.Remote) error {
-		setAwaited, stopNotices := startWaitNotices(command, "a final commitment; 'tallyrod status' names who delays it")
-		defer stopNotices()
-		if earlierRead != nil {
-			if _, err := remote.WaitUntil(command.Context(), func(view *mirror.LedgerView) bool {
-				log := view.Final.LatestLog()
-				generation := log.Descriptor().Generation
-				return generation > earlierRead.Generation || (generation == earlierRead.Generation && log.Progress.Saved.Size >= earlierRead.Head.Size)
-			}); err != nil {
-				return err
-			}
+		awaited := "a verified listing of the directory"
+		if mustBeSaved {
+			awaited += " and its final commitment; 'tallyrod status' names who delays that"
 		}
-		setAwaited("a verified listing of the directory")
-		return transfer.ListRecords(command.Context(), remote, func(record *protocol.WriteWithValue) error {
+		_, stopNotices := startWaitNotices(command, awaited)
+		defer stopNotices()
+		return transfer.ListRecords(command.Context(), remote, mustBeSaved, func(record *protocol.WriteWithValue) error {
 			if isSelected(&record.Write) {
 				records = append(records, record.Write)
 			}
@@ -81,7 +76,7 @@ func printRecords(command *cobra.Command, records []protocol.Write) (err error) 
 	command.SetOut(buffered)
 	defer command.SetOut(output)
 	for _, record := range records {
-		err = cmp.Or(err, printResult(command, listedRecord{record.Key, record.Version, record.Signer, record.RegistrationVersion, record.ValueHash}, record.Key))
+		err = cmp.Or(err, printResult(command, listedRecord{record.Key, record.Version, record.Signer, record.RegistrationVersion, record.ValueHash}, formatKeyLine(record.Key)))
 	}
 	return cmp.Or(err, buffered.Flush())
 }

@@ -219,6 +219,7 @@ func TestPublisherSignsWithSSHAgent(t *testing.T) {
 	c.runCommand("publisher add agent " + strings.TrimSpace(c.runCommand("keygen --show id.pub")) + " --config owner.yaml")
 	c.runWithCode(0, "signed", "put agent/key --key-file id.pub")
 	c.expectValue("agent/key", "signed")
+	c.expectContains(c.runCommand("import . --prefix agent/tree/ --key-file id.pub --dry-run --exclude [^i]* --exclude id"), "1 keys would be written")
 
 	c.expectNoError(deployment.CreateFile(c.getPath("agent.yaml"), deployment.NewClientConfig("id.pub")))
 	writer := c.openClient("agent.yaml", client.Options{})

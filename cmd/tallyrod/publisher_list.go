@@ -15,9 +15,11 @@ import (
 
 var (
 	// delimiterPattern captures the delimiter on either side of a public key.
-	delimiterPattern  = regexp.MustCompile(`([,;\t])?[ "]*\b[[:xdigit:]]{64}\b[ "]*(?:([,;\t])[ "]*[^\s,;])?`)
-	nameHeaderPattern = regexp.MustCompile(`(?i)^(name|publisher([ _-]?name)?)$`)
-	keyHeaderPattern  = regexp.MustCompile(`(?i)^(pub(lic|lisher)?[ _-]?)?key$`)
+	delimiterPattern = regexp.MustCompile(`([,;\t])?[ "]*\b[[:xdigit:]]{64}\b[ "]*(?:([,;\t])[ "]*[^\s,;])?`)
+	// commentLinePattern spares a header whose first column is "#".
+	commentLinePattern = regexp.MustCompile(`(?m)^[ \t]*#([^,;\t\n].*)?$`)
+	nameHeaderPattern  = regexp.MustCompile(`(?i)^(name|publisher([ _-]?name)?)$`)
+	keyHeaderPattern   = regexp.MustCompile(`(?i)^(pub(lic|lisher)?[ _-]?)?key$`)
 )
 
 // tableRow is a row with at least one field. Its fields are trimmed, and its last one is not empty.
@@ -32,6 +34,8 @@ func readPublisherRows(input io.Reader) (rows []tableRow, err error) {
 	if err != nil {
 		return nil, err
 	}
+	// Concatenated files have a byte-order mark before each part.
+	text = commentLinePattern.ReplaceAllString(strings.ReplaceAll(text, byteOrderMark, ""), "")
 	addRow := func(lineNumber int, fields []string) {
 		for index := range fields {
 			fields[index] = strings.TrimSpace(fields[index])

@@ -25,6 +25,8 @@ func TestPublisherListAsPeopleSaveIt(t *testing.T) {
 		"semicolons":        "sep=;\r\nname;public_key\r\n\"alice\";\"KEY1\"\r\nzoë;KEY2\r\n",
 		"other columns":     "Key,Publisher,Note\nKEY1,alice,\"a; b, c\"\nKEY2,zoë,\n",
 		"empty tab cell":    "key\temail\tname\tteam\nKEY1\ta@example.com\talice\tweb\nKEY2\t\tzoë\tpayments\n",
+		"comments":          "# name key\n#retired,KEY1\nalice KEY1\n  #retired KEY2\n#\nzoë KEY2\n",
+		"numbered rows":     "#,name,key\n1,alice,KEY1\n#2,retired,KEY1\n3,zoë,KEY2\n",
 		"CR":                "alice,KEY1\rzoë,KEY2\r",
 		"repeated row":      "alice,KEY1\n\ufeffzoë,KEY2\nalice,KEY1\n",
 	} {

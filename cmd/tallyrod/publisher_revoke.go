@@ -16,142 +16,168 @@ import (
 
 const (
 	revokeHelp = `Stop a publisher's writes. Its records stay valid, unless --delete-records then deletes
-each current record under NAME/ that the revoked key has signed. Those of the owner and
-of the publisher's earlier keys stay. A second run completes an interrupted one.
+each current record under NAME/ that one key has signed. If the publisher has had several
+keys, name the stolen one with --signer; a key that has replaced it stays registered.
+A second run completes an interrupted one.
 
 `
 	// maxRepeatedRevocations bounds the search for the last registered key.
 	maxRepeatedRevocations = 8
 )
 
+// recordDeletion is one run of 'publisher revoke --delete-records'.
+type recordDeletion struct {
+	command *cobra.Command
+	flags   *writeFlags
+	name    string
+	// signer is zero without --signer.
+	signer protocol.PublicKey
+}
+
 func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 	deletesRecords := command.Flags().Bool("delete-records", false, "also delete every current record that the revoked key has signed")
 	isDryRun := command.Flags().Bool("dry-run", false, "print the keys that --delete-records would delete, and change nothing")
-	signerText := command.Flags().String("signer", "", "the public `key` whose records --delete-records deletes (default: the revoked one)")
+	signerText := command.Flags().String("signer", "", "the public `key` to revoke, whose records --delete-records deletes (default: the publisher's only one)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		name := arguments[0]
-		if (*isDryRun || *signerText != "") && !*deletesRecords {
-			return newUsageError("--dry-run and --signer need --delete-records")
+		deletion := &recordDeletion{command: command, flags: flags, name: arguments[0]}
+		hasSigner := command.Flags().Changed("signer")
+		if flags.isRevocation = true; !*deletesRecords {
+			if *isDryRun || hasSigner {
+				return newUsageError("--dry-run and --signer need --delete-records")
+			}
+			return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+				return newWriteResults(c.RevokePublisher(ctx, deletion.name))
+			})
 		}
-		var signer protocol.PublicKey
-		if *signerText != "" {
-			if err := signer.UnmarshalText([]byte(*signerText)); err != nil {
+		if hasSigner {
+			if err := deletion.signer.UnmarshalText([]byte(*signerText)); err != nil {
 				return newUsageError("--signer: %w", err)
 			}
 		}
-		var revocation *client.Item
-		if !*isDryRun {
-			var err error
-			if revocation, err = revokePublisher(command, *flags, name, *deletesRecords); err != nil || !*deletesRecords {
-				return err
-			}
-		}
-		records, err := listSignedRecords(command, flags, name, signer, revocation)
-		if err != nil {
-			return err
-		}
-		signedCount := len(records)
-		if records = slices.DeleteFunc(records, func(record protocol.Write) bool { return record.Tombstone }); len(records) < signedCount {
-			printProgress(command, "%d keys that the publisher's key has deleted stay deleted", signedCount-len(records))
-		}
-		if *isDryRun {
-			printProgress(command, "%d keys would be deleted", len(records))
-			return printRecords(command, records)
-		}
-		deletion, keys := new(bulkDeletion), make([]string, len(records))
-		for index, record := range records {
-			deletion.signer, keys[index] = record.Signer, record.Key
-		}
-		return deletion.run(command, flags, keys)
+		flags.fallback = client.FallbackAggregators // A provider must not stop the command by refusing a read.
+		return deletion.run(*isDryRun)
 	}
 }
 
-// revokePublisher returns a confirmed read of the revocation if a listing follows.
-func revokePublisher(command *cobra.Command, flags writeFlags, name string, precedesListing bool) (revocation *client.Item, err error) {
-	if flags.isRevocation = true; precedesListing && flags.wait == string(client.WriteReceipted) {
+func (d *recordDeletion) run(isDryRun bool) (err error) {
+	var registration client.WriteStatus
+	if !isDryRun {
+		if registration, err = d.revokeKey(); errors.Is(err, errSignerRequired) {
+			_, records, listErr := d.listPublisherRecords(false)
+			return errors.Join(d.describeSignerChoice(err, records), listErr)
+		} else if err != nil {
+			return err
+		}
+	}
+	// An unsaved listing may be older than the revocation, or of a branch without the key's last writes.
+	listed, records, err := d.listPublisherRecords(!isDryRun && registration.State != client.WriteSaved)
+	if err != nil {
+		return err
+	} else if listed.Version < registration.Version {
+		return fmt.Errorf("no record was deleted, because the listing lacks the revocation of publisher %q; run the command again", d.name)
+	}
+	if records, err = d.selectSignedRecords(&listed, records, isDryRun); err != nil {
+		return err
+	}
+	signedCount := len(records)
+	if records = slices.DeleteFunc(records, func(record protocol.Write) bool { return record.Tombstone }); len(records) < signedCount {
+		printProgress(d.command, "%d keys that the publisher's key has deleted stay deleted", signedCount-len(records))
+	}
+	if isDryRun {
+		printProgress(d.command, "%d keys would be deleted", len(records))
+		return printRecords(d.command, records)
+	}
+	deletion, keys := new(bulkDeletion), make([]string, len(records))
+	for index, record := range records {
+		deletion.signer, keys[index] = record.Signer, record.Key
+	}
+	return deletion.run(d.command, d.flags, keys)
+}
+
+var errSignerRequired = errors.New("the publisher has had several keys")
+
+// revokeKey returns a confirmed version of the registration under which the stolen key cannot write. Its state is set if this run wrote it.
+func (d *recordDeletion) revokeKey() (client.WriteStatus, error) {
+	flags := *d.flags
+	if flags.wait == string(client.WriteReceipted) {
 		flags.wait = string(client.WriteSaved)
 	}
-	err = flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-		if !precedesListing {
-			return newWriteResults(c.RevokePublisher(ctx, name))
+	var current client.Item
+	var results []client.WriteResult
+	err := flags.runWrites(d.command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+		var err error
+		switch current, err = c.Get(client.WithConfirmation(ctx, client.ConfirmationRequire), protocol.RegistrationPrefix+d.name); {
+		case errors.Is(err, client.ErrDeletionPending):
+			results = newWriteResults(client.WriteStatus{}, fmt.Errorf("the aggregators enforce the revocation of publisher %q; run the command again once it applies: %w", d.name, err))
+		case err != nil:
+			results = newWriteResults(client.WriteStatus{}, fmt.Errorf("nothing was changed, because the registration is unknown; a revocation without --delete-records needs no read: %w", err))
+		case !current.Found && current.Version > 0: // A second revocation would hide the version of the last registration.
+		case current.Found && d.signer.IsZero() && current.Version > 1:
+			results = newWriteResults(client.WriteStatus{}, errSignerRequired)
+		case current.Found && !d.signer.IsZero() && current.ValueHash != protocol.HashBytes(d.signer[:]):
+			printProgress(d.command, "publisher %q keeps its key %x, which --signer does not name", d.name, current.Value)
+		default:
+			results = newWriteResults(c.RevokePublisher(ctx, d.name))
 		}
-		// A second revocation on a successor log would hide the version of the last registration.
-		lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
-		defer cancel()
-		if revocation, _ = readRevocation(lookupCtx, c, name); revocation != nil {
-			return nil
-		}
-		status, err := c.RevokePublisher(ctx, name)
-		if errors.Is(err, client.ErrNotFound) {
-			return nil
-		} else if err == nil {
-			revocation, _ = readRevocation(ctx, c, name) // The commitment that saves the revocation then usually covers this read too.
-		}
-		return newWriteResults(status, err)
+		return results
 	})
-	if err == nil && precedesListing && revocation == nil {
-		err = flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
-			revocation, err = readRevocation(ctx, c, name)
-			return err
-		})
+	if len(results) > 0 {
+		return results[0].WriteStatus, err // runWrites has updated its state.
 	}
-	return revocation, err
+	return client.WriteStatus{Version: current.Version}, err
 }
 
-// readRevocation returns an error unless a confirmed head of the provider's log has the revocation of publisher name.
-func readRevocation(ctx context.Context, c *client.Client, name string) (*client.Item, error) {
-	item, err := c.GetIfChanged(client.WithConfirmation(ctx, client.ConfirmationRequire), protocol.RegistrationPrefix+name, protocol.AnyVersion)
-	switch {
-	case err != nil:
-		return nil, err
-	case item.Version == 0:
-		return nil, fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, name)
-	case item.Found || item.FromAggregators:
-		return nil, fmt.Errorf("no record was deleted, because the provider does not show the revocation of publisher %q; run the command again", name)
-	}
-	return &item, nil
-}
-
-// listSignedRecords returns the current records under name, tombstones included, of signer, or if that is zero of the last key that was registered for it.
-// It waits until revocation, unless that is nil, is saved. An unsaved listing may be older, or of a branch without the key's last writes.
-func listSignedRecords(command *cobra.Command, flags *writeFlags, name string, signer protocol.PublicKey, revocation *client.Item) ([]protocol.Write, error) {
-	var registration protocol.Write
-	records, err := listRecords(command, flags.configPath, revocation, func(record *protocol.Write) bool {
-		if record.Key == protocol.RegistrationPrefix+name {
+// listPublisherRecords returns the registration, and the current records that any of the publisher's keys has signed, tombstones included.
+func (d *recordDeletion) listPublisherRecords(mustBeSaved bool) (registration protocol.Write, records []protocol.Write, err error) {
+	records, err = listRecords(d.command, d.flags.configPath, mustBeSaved, func(record *protocol.Write) bool {
+		if record.Key == protocol.RegistrationPrefix+d.name {
 			registration = *record
 		}
-		return record.RegistrationVersion > 0 && strings.HasPrefix(record.Key, name+"/")
+		return record.RegistrationVersion > 0 && strings.HasPrefix(record.Key, d.name+"/")
 	})
-	switch {
-	case err != nil:
-		return nil, err
-	case registration.Version == 0:
-		return nil, fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, name)
-	case revocation != nil && (!registration.Tombstone || registration.Version < revocation.Version):
-		return nil, fmt.Errorf("no record was deleted, because the listing lacks the revocation of publisher %q; run the command again", name)
+	if err == nil && registration.Version == 0 {
+		err = fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, d.name)
 	}
-	signerHash := registration.ValueHash
-	if !signer.IsZero() {
-		if !slices.ContainsFunc(records, func(record protocol.Write) bool { return record.Signer == signer }) {
-			printProgress(command, "key %s has signed no current record of publisher %q", signer, name)
+	return registration, records, err
+}
+
+// selectSignedRecords returns the records of --signer. Without that, it returns all if the last registered key has signed them all.
+func (d *recordDeletion) selectSignedRecords(registration *protocol.Write, records []protocol.Write, isDryRun bool) ([]protocol.Write, error) {
+	if !d.signer.IsZero() {
+		signed := slices.DeleteFunc(slices.Clone(records), func(record protocol.Write) bool { return record.Signer != d.signer })
+		isRegistered := registration.ValueHash == protocol.HashBytes(d.signer[:])
+		switch {
+		case isRegistered && !isDryRun:
+			return nil, fmt.Errorf("no record was deleted, because key %s is registered again", d.signer)
+		case len(signed) == 0 && !isRegistered && !registration.Tombstone: // A misspelled key must not look like a revocation.
+			return nil, fmt.Errorf("nothing was changed: key %s is not the key of publisher %q, and has signed none of its current records%s", d.signer, d.name, describeSigners(records))
+		case len(signed) == 0:
+			printProgress(d.command, "key %s has signed no current record of publisher %q", d.signer, d.name)
 		}
-		signerHash = protocol.HashBytes(signer[:])
-	} else if registration.Tombstone && len(records) > 0 {
-		if signerHash, err = findRevokedKeyHash(command, flags, &registration, records); err != nil {
-			return nil, fmt.Errorf("the key that publisher %q had before its revocation is unknown: %w\nName it with --signer. These keys have signed its current records:%s", name, err, describeSigners(records))
-		}
+		return signed, nil
 	}
-	return slices.DeleteFunc(records, func(record protocol.Write) bool { return protocol.HashBytes(record.Signer[:]) != signerHash }), nil
+	if !registration.Tombstone && registration.Version > 1 {
+		return nil, d.describeSignerChoice(errSignerRequired, records)
+	} else if !registration.Tombstone || len(records) == 0 {
+		return records, nil
+	}
+	keyHash, err := d.findRevokedKeyHash(registration, records)
+	if err != nil {
+		return nil, d.describeSignerChoice(fmt.Errorf("the key before the revocation is unknown: %w", err), records)
+	} else if slices.ContainsFunc(records, func(record protocol.Write) bool { return protocol.HashBytes(record.Signer[:]) != keyHash }) {
+		return nil, d.describeSignerChoice(errSignerRequired, records)
+	}
+	return records, nil
 }
 
 // findRevokedKeyHash returns the value hash of the last registration before revocation. It needs the log's entries only if no record names that version.
-func findRevokedKeyHash(command *cobra.Command, flags *writeFlags, revocation *protocol.Write, records []protocol.Write) (keyHash protocol.Hash, err error) {
+func (d *recordDeletion) findRevokedKeyHash(revocation *protocol.Write, records []protocol.Write) (keyHash protocol.Hash, err error) {
 	lastVersion := revocation.GetPreviousVersion()
 	for version := lastVersion; version > 0 && lastVersion-version < maxRepeatedRevocations; version-- {
 		if index := slices.IndexFunc(records, func(record protocol.Write) bool { return record.RegistrationVersion == version }); index >= 0 {
 			return protocol.HashBytes(records[index].Signer[:]), nil
 		}
-		err = flags.runSession(command, func(ctx context.Context, c *client.Client) error {
+		err = d.flags.runSession(d.command, func(ctx context.Context, c *client.Client) error {
 			status, err := c.GetWriteStatus(ctx, revocation.Key, version)
 			keyHash = status.ValueHash
 			return err
@@ -163,13 +189,21 @@ func findRevokedKeyHash(command *cobra.Command, flags *writeFlags, revocation *p
 	return keyHash, errors.New("no earlier version has a key")
 }
 
+func (d *recordDeletion) describeSignerChoice(cause error, records []protocol.Write) error {
+	return fmt.Errorf("nothing was deleted: %w. Name the stolen key of %q with --signer, or revoke the current one without --delete-records%s", cause, d.name, describeSigners(records))
+}
+
 // describeSigners returns a line for each registration version of records, with the latest last.
-func describeSigners(records []protocol.Write) (description string) {
+func describeSigners(records []protocol.Write) string {
+	if len(records) == 0 {
+		return ""
+	}
 	signers, counts := map[uint64]protocol.PublicKey{}, map[uint64]int{}
 	for _, record := range records {
 		signers[record.RegistrationVersion] = record.Signer
 		counts[record.RegistrationVersion]++
 	}
+	description := "\nThese keys have signed its current records:"
 	for _, version := range slices.Sorted(maps.Keys(signers)) {
 		description += fmt.Sprintf("\n  %s: registration version %d, %d records", signers[version], version, counts[version])
 	}

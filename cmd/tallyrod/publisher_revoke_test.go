@@ -1,10 +1,18 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/client"
@@ -44,7 +52,7 @@ func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
 			t.Fatalf("record is %+v; expected version 1 by %s under registration 2", record, stolen.PublicKey)
 		}
 	}
-	const revoke = "publisher revoke demo --config owner.yaml --delete-records"
+	revoke := "publisher revoke demo --config owner.yaml --delete-records --signer " + stolen.PublicKey
 	c.runWithCode(exitUsage, "", "publisher revoke demo --config owner.yaml --dry-run")
 	c.runWithCode(exitFailure, "", "publisher revoke misspelled --config owner.yaml --delete-records")
 	expectOutput(revoke+" --dry-run", "demo/a", "demo/b")
@@ -101,4 +109,90 @@ func TestRecordsAreDeletedAfterTwoRevocationsAndAMigration(t *testing.T) {
 			c.expectContains(message, "never existed")
 		}
 	}
+}
+
+func TestRevocationAfterARotationNeedsTheSignerAndKeepsTheNewKey(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "forged", "put demo/forged")
+	stolenKey := c.readItem(c.openClient("client.yaml", client.Options{}), "demo/forged").Signer.String()
+	c.runCommand("publisher rotate demo --config owner.yaml " + c.runCommand("keygen new.key"))
+	c.runWithCode(0, "genuine", "put demo/genuine --key-file new.key")
+
+	const revoke = "publisher revoke demo --config owner.yaml --delete-records"
+	_, message := c.runWithCode(exitFailure, "", revoke)
+	c.expectContains(message, stolenKey+": registration version 1, 1 records")
+	_, message = c.runWithCode(exitFailure, "", revoke+" --signer "+protocol.GenerateKey().Public().String())
+	c.expectContains(message, "nothing was changed")
+	c.expectContains(c.runCommand(revoke+" --signer "+stolenKey), "1 keys deleted")
+	c.runWithCode(0, "genuine", "put demo/later --key-file new.key --wait saved")
+	if keys := c.runCommand("list demo/"); keys != "demo/genuine\ndemo/later\n" {
+		t.Errorf("the remaining keys are %q", keys)
+	}
+
+	c.runCommand("publisher revoke demo --config owner.yaml")
+	c.expectContains(c.runCommand(revoke), "2 keys deleted")
+}
+
+// startRefusingProxies changes owner.yaml to use proxies that refuse each read of key with status 503.
+func (d *testDirectory) startRefusingProxies(nodes []nodeSummary, key string) {
+	overrides := map[string]string{}
+	for _, node := range nodes {
+		if node.Role != deployment.RoleServer {
+			continue
+		}
+		target, err := url.Parse(node.URL)
+		d.expectNoError(err)
+		forward := httputil.NewSingleHostReverseProxy(target)
+		forward.ErrorLog = log.New(io.Discard, "", 0)
+		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			body, err := io.ReadAll(request.Body)
+			if strings.HasSuffix(request.URL.Path, "read") && bytes.Contains(body, []byte(key)) {
+				http.Error(response, "refused", http.StatusServiceUnavailable)
+			} else if request.Body = io.NopCloser(bytes.NewReader(body)); err == nil {
+				forward.ServeHTTP(response, request)
+			}
+		}))
+		d.Cleanup(proxy.Close)
+		overrides[node.URL] = proxy.URL
+	}
+	editYAML(&ownerCluster{testDirectory: d}, d.getPath("owner.yaml"), d.getPath("owner.yaml"), func(config *client.Config) { config.EndpointOverrides = overrides })
+}
+
+func TestRecordsAreDeletedAlthoughTheProviderRefusesARead(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	for _, refusedKey := range []string{"demo/key", protocol.RegistrationPrefix + "demo"} {
+		t.Run(refusedKey, func(t *testing.T) {
+			t.Parallel()
+			d := newTestDirectory(t)
+			_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+			d.runWithCode(0, "forged", "put demo/key")
+			d.runCommand("publisher revoke demo --config owner.yaml")
+			d.startRefusingProxies(nodes, refusedKey)
+			d.startProcess("publisher revoke demo --config owner.yaml --delete-records")
+			reader := (&ownerCluster{testDirectory: d}).openClient("client.yaml", client.Options{})
+			testutil.WaitUntil(t, commandTimeout, "the record is deleted", func() bool {
+				item, err := reader.Get(t.Context(), "demo/key")
+				return err == nil && !item.Found
+			})
+		})
+	}
+}
+
+func TestRevocationIsNotRepeatedAfterAMigrationFromSilentServers(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "forged", "put demo/key")
+	c.runCommand("publisher revoke demo --config owner.yaml")
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	defer c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	c.describeSuccessor()
+	c.startSuccessor("")
+	reader := c.openClient("client.yaml", client.Options{})
+	c.expectItem(reader, "demo/key", 1, "forged")
+	c.expectContains(c.runCommand("publisher revoke demo --config owner.yaml --delete-records"), "1 keys deleted")
+	c.expectItem(reader, protocol.RegistrationPrefix+"demo", 2, "")
 }

@@ -26,10 +26,20 @@ const (
 // Writes may continue meanwhile. onRecords, if set, receives the count so far.
 func (r *Remote) LoadListing(ctx context.Context, log *contract.LogState, store *directory.Store, onRecords func(recordCount int64)) error {
 	listing := r.newListing(log, store)
+	listing.WithValues, listing.OnRecords = true, onRecords
+	return r.loadSavedListing(ctx, log, listing)
+}
+
+// LoadSavedRecords is LoadListing without values.
+func (r *Remote) LoadSavedRecords(ctx context.Context, log *contract.LogState, store *directory.Store) error {
+	return r.loadSavedListing(ctx, log, r.newListing(log, store))
+}
+
+func (r *Remote) loadSavedListing(ctx context.Context, log *contract.LogState, listing *follow.Listing) error {
 	latestCtx, abandonLatest := context.WithCancel(ctx)
 	defer abandonLatest()
 	getSaved := func() protocol.TreeHead { return cmp.Or(r.GetFinalState().FindLog(log.ID), log).Progress.Saved }
-	listing.WithValues, listing.OnRecords, listing.VerifyHead = true, onRecords, func(ctx context.Context, head protocol.TreeHead) error {
+	listing.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {
 		before := getSaved()
 		saved, err := r.waitUntilSaved(ctx, log.ID, head.Size)
 		if err != nil {

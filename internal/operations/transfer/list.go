@@ -12,7 +12,8 @@ import (
 
 // ListRecords visits every record of the latest log without its value, tombstones included, in any order.
 // They are one verified state, which has every saved write.
-func ListRecords(ctx context.Context, remote *mirror.Remote, visit func(*protocol.WriteWithValue) error) (err error) {
+// Without mustBeSaved, that state may be beyond the saved head.
+func ListRecords(ctx context.Context, remote *mirror.Remote, mustBeSaved bool, visit func(*protocol.WriteWithValue) error) (err error) {
 	scratchDirectory, err := os.MkdirTemp("", "tallyrod-list-")
 	if err != nil {
 		return err
@@ -23,7 +24,11 @@ func ListRecords(ctx context.Context, remote *mirror.Remote, visit func(*protoco
 	if err != nil {
 		return err
 	}
-	if err = remote.LoadReplayedListing(ctx, log, store); err == nil {
+	load := remote.LoadReplayedListing
+	if mustBeSaved {
+		load = remote.LoadSavedRecords
+	}
+	if err = load(ctx, log, store); err == nil {
 		err = newState(store, log.ID).visitEachRecord(ctx, false, visit)
 	}
 	return errors.Join(err, store.Close())
