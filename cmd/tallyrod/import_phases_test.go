@@ -21,7 +21,7 @@ func TestImportPublishesTargetsBeforeReferences(t *testing.T) {
 			c.expectNoError(os.WriteFile(path, []byte(content), 0o644))
 		}
 	}
-	writeFiles("1", "b/changed", "InRelease", "old/obsolete", "old/excluded.txt", "old/linked/file")
+	writeFiles("1", "b/changed", "Packages.gz", "InRelease", "old/obsolete", "old/excluded.txt", "old/linked/file")
 	c.runCommand("import repository --prefix demo/site/ --wait receipted")
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/other", Value: []byte("1")})
 	c.expectNoError(os.RemoveAll(c.getPath("repository/old")))

@@ -26,19 +26,24 @@ var (
 // filter decides which paths or keys an import omits, and which it publishes although they look like secrets.
 type filter struct{ excluded, allowed []string }
 
-func newFilter(exclude, allowSensitive []string) (filter, error) {
-	excluded, excludeErr := compilePatterns("--exclude", exclude)
-	allowed, allowErr := compilePatterns("--allow-sensitive", allowSensitive)
+func newFilter(prefix string, exclude, allowSensitive []string) (filter, error) {
+	excluded, excludeErr := compilePatterns("--exclude", prefix, exclude)
+	allowed, allowErr := compilePatterns("--allow-sensitive", prefix, allowSensitive)
 	return filter{excluded, allowed}, errors.Join(excludeErr, allowErr)
 }
 
 // compilePatterns returns doublestar patterns. As in .gitignore, a pattern with a slash before
 // its end starts at the root, any other applies at every depth, and both cover a directory's content.
-func compilePatterns(flagName string, patterns []string) (compiled []string, err error) {
+// They match names without prefix, so one that starts with it is ambiguous.
+func compilePatterns(flagName, prefix string, patterns []string) (compiled []string, err error) {
 	for _, given := range patterns {
 		pattern := strings.TrimSuffix(given, "/")
 		if pattern == "" || !doublestar.ValidatePattern(pattern) {
 			return nil, fmt.Errorf("%s %q is not a valid pattern", flagName, given)
+		}
+		if rest, hasPrefix := strings.CutPrefix(strings.TrimPrefix(given, "/"), prefix); hasPrefix && prefix != "" && rest != "" {
+			return nil, fmt.Errorf("%s %q starts with --prefix, but patterns match names without it; pass %q, or %q if the input itself has that path",
+				flagName, given, "./"+rest, "./"+prefix+rest)
 		}
 		if !strings.Contains(pattern, "/") {
 			pattern = "**/" + pattern

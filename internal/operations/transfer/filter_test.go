@@ -3,6 +3,7 @@ package transfer
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -36,4 +37,17 @@ func TestLinesRefuseAPrivateKey(t *testing.T) {
 	expectProblems(t, err, "line 2: it may be a secret")
 	expectValues(t, SourceOptions{Path: path, Exclude: []string{"b"}}, map[string]string{"a": "1"})
 	expectValues(t, SourceOptions{Path: path, AllowSensitive: []string{"b/c"}}, map[string]string{"a": "1", "b/c": privateKeyHeader})
+}
+
+func TestPatternThatStartsWithThePrefixIsRefused(t *testing.T) {
+	tree := writeFiles(t, map[string]string{"kept": "1", "uploads/a": "2", "site/uploads/b": "3"})
+	for _, pattern := range []string{"site/uploads/**", "/site/uploads"} {
+		for _, options := range []SourceOptions{{Exclude: []string{pattern}}, {Last: []string{pattern}}, {AllowSensitive: []string{pattern}}} {
+			options.Path, options.Prefix = tree, "site/"
+			if _, err := readSource(t, options); err == nil || !strings.Contains(err.Error(), `pass "./uploads`) {
+				t.Errorf("%+v: error is %v; expected one that names the pattern without the prefix", options, err)
+			}
+		}
+	}
+	expectValues(t, SourceOptions{Path: tree, Prefix: "site/", Exclude: []string{"./site/uploads"}}, map[string]string{"site/kept": "1", "site/uploads/a": "2"})
 }

@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"regexp"
 	"strings"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -13,6 +14,8 @@ type phase int
 
 const (
 	phaseNew phase = iota
+	// phaseNewIndexes precedes phaseChanged, because a changed manifest may name any new file.
+	phaseNewIndexes
 	phaseChanged
 	// phaseIndexes has the files that list packages, and phaseIndexLists those that list the indexes.
 	phaseIndexes
@@ -24,6 +27,12 @@ const (
 	phaseCount
 )
 
+// These match whole names, because a target that is taken for an index follows its reference.
+var (
+	entryPointPattern = regexp.MustCompile(`^(InRelease|Release(\.gpg)?|repomd\.xml(\.(asc|key))?|timestamp\.json|(.*\.)?root\.json)$`)
+	indexPattern      = regexp.MustCompile(`^((Packages|Sources)(\.(gz|xz|bz2|lzma|lz4|zst))?|index\.(html?|json|yaml|v1_html|v1_json)|targets\.json)$`)
+)
+
 // findPhase returns the phase in which change is written.
 func (s *Source) findPhase(change *Change) phase {
 	name := strings.TrimPrefix(change.Key, s.options.Prefix)
@@ -32,6 +41,8 @@ func (s *Source) findPhase(change *Change) phase {
 		return phaseNew
 	case matchesAny(s.lastPatterns, name):
 		return phaseLast
+	case repositoryPhase == phaseIndexes && change.Action != ActionUpdate:
+		return phaseNewIndexes
 	case repositoryPhase != phaseNew:
 		return repositoryPhase
 	case change.Action == ActionUpdate:
@@ -42,14 +53,12 @@ func (s *Source) findPhase(change *Change) phase {
 
 // findRepositoryPhase recognizes the metadata of apt, RPM, TUF and pip repositories. It returns phaseNew for any other key.
 func findRepositoryPhase(key string) phase {
-	name := key[strings.LastIndexByte(key, '/')+1:]
-	stem, _, _ := strings.Cut(name, ".")
-	switch {
-	case stem == "InRelease", stem == "Release", stem == "repomd", name == "timestamp.json", name == "root.json", strings.HasSuffix(name, ".root.json"):
+	switch name := key[strings.LastIndexByte(key, '/')+1:]; {
+	case entryPointPattern.MatchString(name):
 		return phaseEntryPoints
 	case name == "snapshot.json", strings.HasSuffix("/"+key, "/simple/index.html"):
 		return phaseIndexLists
-	case stem == "Packages", stem == "Sources", stem == "index", name == "targets.json":
+	case indexPattern.MatchString(name):
 		return phaseIndexes
 	}
 	return phaseNew

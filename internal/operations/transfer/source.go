@@ -160,15 +160,22 @@ func formatList(lines []string, totalCount int) string {
 	return text
 }
 
+// CheckPrefix refuses a value of --prefix that does not end in a separator.
+func CheckPrefix(prefix string) error {
+	if last, _ := utf8.DecodeLastRuneInString(prefix); unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
+		return fmt.Errorf("--prefix %q would give %q the key %q; pass %q, or end it in another separator", prefix, "file", prefix+"file", prefix+"/")
+	}
+	return nil
+}
+
 // OpenSource reads the whole input once. It returns an *InputError unless every line
 // or file is valid, none looks like a secret, and an export is complete, undamaged and has its expected digest.
 func OpenSource(ctx context.Context, options SourceOptions) (*Source, error) {
-	if last, _ := utf8.DecodeLastRuneInString(options.Prefix); unicode.In(last, unicode.Letter, unicode.Number, unicode.Mark) {
-		return nil, fmt.Errorf("--prefix %q would write %q as the key %q; pass %q, or end it in another separator",
-			options.Prefix, "file", options.Prefix+"file", options.Prefix+"/")
+	if err := CheckPrefix(options.Prefix); err != nil {
+		return nil, err
 	}
-	filter, err := newFilter(options.Exclude, options.AllowSensitive)
-	lastPatterns, lastErr := compilePatterns("--last", options.Last)
+	filter, err := newFilter(options.Prefix, options.Exclude, options.AllowSensitive)
+	lastPatterns, lastErr := compilePatterns("--last", options.Prefix, options.Last)
 	if err := errors.Join(err, lastErr); err != nil {
 		return nil, err
 	}
