@@ -1,5 +1,7 @@
 # `Last-Modified` without a clock
 
+The dates below are now sent only to apt, for packages, because [a cache turned them into stale answers](bug-cache-hides-a-replaced-value.md). Names with an extension [are redirected too](bug-gateway-directory-names.md).
+
 ## Problem
 
 apt ignores `ETag`. It resumes with `If-Range: DATE` and revalidates with `If-Modified-Since`, so without `Last-Modified` it never resumed and never got a 304.

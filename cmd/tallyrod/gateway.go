@@ -12,6 +12,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/gateway"
+	"github.com/tallyrod/tallyrod/internal/operations/transfer"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/internal/platform/webserver"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -78,6 +79,8 @@ func (f *gatewayFlags) openClient(ctx context.Context, monitor *gateway.Monitor)
 func runGateway(command *cobra.Command, flags *gatewayFlags) error {
 	if err := protocol.ValidateKey(flags.keyPrefix); err != nil && flags.keyPrefix != "" {
 		return newUsageError("--prefix: %w", err)
+	} else if err := transfer.CheckPrefix(flags.keyPrefix); err != nil {
+		return markUsageError(err)
 	}
 	monitoringOptions := *flags.listenOptions
 	monitoringOptions.Address, flags.listenOptions.DrainTimeout = flags.monitoringAddress, gatewayDrainTimeout

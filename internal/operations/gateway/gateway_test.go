@@ -95,7 +95,7 @@ func TestResponses(t *testing.T) {
 func TestBrowserMayRevalidateAndSeesTheConfirmation(t *testing.T) {
 	confirmed := newItem("p/confirmed", 1, "value")
 	confirmed.Confirmed = true
-	handler, fake := newTestHandler(confirmed, newItem("p/unconfirmed", 1, "value"), client.Item{Key: "p/absent", Confirmed: true})
+	handler, fake := newTestHandler(confirmed, newItem("p/unconfirmed", 1, "value"), client.Item{Key: "p/absent", Confirmed: true}, client.Item{Key: "p/absent/index.html", Confirmed: true})
 	preflight := sendRequest(handler, "OPTIONS", "/confirmed", "Access-Control-Request-Headers: if-none-match")
 	if header := preflight.Header(); preflight.Code != 204 || header.Get("Access-Control-Allow-Origin") != "*" || !strings.HasPrefix(header.Get("Access-Control-Allow-Headers"), "*") || fake.readCount > 0 {
 		t.Errorf("the preflight's response is %d with headers %v after %d reads", preflight.Code, header, fake.readCount)

@@ -7,7 +7,6 @@ import (
 	"path"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -29,16 +28,15 @@ func addFields(header http.Header, fields []headerField) {
 
 // recordIdentity has everything on which a representation depends.
 type recordIdentity struct {
-	key                 string
-	valueHash           protocol.Hash
-	generation, version uint64
-	isConfirmed         bool
+	key         string
+	valueHash   protocol.Hash
+	version     uint64
+	isConfirmed bool
 }
 
 // representation has the response headers of one record.
 type representation struct {
 	identity recordIdentity
-	modified time.Time
 	// wholeValueFields are those that http.ServeContent adds for a request without a condition or a range.
 	fields, wholeValueFields []headerField
 }
@@ -47,12 +45,12 @@ type representation struct {
 type representationCache [256]atomic.Pointer[representation]
 
 func (h *Handler) getRepresentation(item *client.Item) *representation {
-	slot, identity := &h.representations[item.ValueHash[0]], recordIdentity{item.Key, item.ValueHash, item.Generation, item.Version, item.Confirmed}
+	slot, identity := &h.representations[item.ValueHash[0]], recordIdentity{item.Key, item.ValueHash, item.Version, item.Confirmed}
 	if cached := slot.Load(); cached != nil && cached.identity == identity {
 		return cached
 	}
 	created := &representation{
-		identity: identity, modified: h.computeModificationTime(item),
+		identity: identity,
 		fields: append(listRecordFields(item),
 			// A cache may store the value, but must revalidate each use, which is again a verified and attested read.
 			newField("Cache-Control", "no-cache, must-revalidate, no-transform"),
@@ -60,9 +58,6 @@ func (h *Handler) getRepresentation(item *client.Item) *representation {
 			newField("Content-Disposition", "attachment"), // With the sandbox and nosniff, it keeps a browser from showing a value as a page.
 			newField("Etag", `"`+item.ValueHash.String()+`"`)),
 		wholeValueFields: []headerField{newField("Accept-Ranges", "bytes"), newField("Content-Length", strconv.Itoa(len(item.Value)))},
-	}
-	if !created.modified.IsZero() {
-		created.wholeValueFields = append(created.wholeValueFields, newField("Last-Modified", created.modified.UTC().Format(http.TimeFormat)))
 	}
 	slot.Store(created)
 	return created

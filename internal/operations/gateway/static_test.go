@@ -12,7 +12,8 @@ import (
 
 func TestIndexPagesAndMediaTypes(t *testing.T) {
 	handler, _ := newTestHandler(newItem("p/index.html", 1, "root"), newItem("p/a b/index.html", 1, "page"), newItem("p/exact/", 1, "exact"), newItem("p/exact/index.html", 1, "page"),
-		client.Item{Key: "p/deleted/", Version: 2}, newItem("p/deleted/index.html", 1, "page"), client.Item{Key: "p/gone/index.html", Version: 2}, newItem("p/a.json", 1, "{}"))
+		client.Item{Key: "p/deleted/", Version: 2}, newItem("p/deleted/index.html", 1, "page"), client.Item{Key: "p/gone/index.html", Version: 2}, newItem("p/a.json", 1, "{}"),
+		client.Item{Key: "p/replaced", Version: 2}, newItem("p/replaced/index.html", 1, "page"), newItem("p/zope.interface/index.html", 1, "page"))
 	for _, test := range []struct {
 		target                    string
 		status                    int
@@ -23,7 +24,11 @@ func TestIndexPagesAndMediaTypes(t *testing.T) {
 		{"/a%20b?q=1", 301, "", "", "./a%20b/?q=1"},
 		{"/exact/", 200, "exact", "application/octet-stream", ""},
 		{"/a.json", 200, "{}", "application/json", ""},
-		{"/deleted/", 404, "key", "text/plain", ""},
+		{"/deleted/", 200, "page", "text/html", ""},
+		{"/replaced", 301, "", "", "./replaced/"},
+		{"/zope.interface", 301, "", "", "./zope.interface/"},
+		{"/zope.interface/.", 200, "page", "text/html", ""},
+		{"/gone/", 404, "key", "text/plain", ""},
 		{"/gone", 404, "key", "text/plain", ""},
 	} {
 		response := sendRequest(handler, "GET", test.target, "")
@@ -34,15 +39,38 @@ func TestIndexPagesAndMediaTypes(t *testing.T) {
 	}
 }
 
-func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
+// A cache compares Last-Modified with the time at which a client downloaded the previous value.
+func TestOnlyPackagesForAptHaveADate(t *testing.T) {
 	handler, fake := newTestHandler()
+	for _, key := range []string{"p/key", "p/InRelease", "p/a.deb"} {
+		item := newItem(key, 1, "value")
+		item.Confirmed = true
+		fake.items[key] = item
+	}
+	for _, test := range []struct {
+		target, userAgent, vary string
+		isDated                 bool
+	}{{"/key", "curl/8", "", false}, {"/InRelease", "Debian APT-HTTP/1.3", "", false}, {"/a.deb", "curl/8", "User-Agent", false}, {"/a.deb", "Debian APT-HTTP/1.3", "User-Agent", true}} {
+		header := sendRequest(handler, "GET", test.target, "User-Agent: "+test.userAgent).Header()
+		if (header.Get("Last-Modified") != "") != test.isDated || header.Get("Vary") != test.vary {
+			t.Errorf("%+v: headers are %v", test, header)
+		}
+	}
+}
+
+func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
+	gateway, fake := newTestHandler()
+	handler := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		request.Header.Set("User-Agent", "Debian APT-HTTP/1.3 (2.6.1)")
+		gateway.ServeHTTP(writer, request)
+	})
 	setItem := func(generation, version uint64, isConfirmed bool) {
-		item := newItem("p/key", version, "value")
+		item := newItem("p/a.deb", version, "value")
 		item.Generation, item.Confirmed = generation, isConfirmed
 		fake.items[item.Key] = item
 	}
 	setItem(1, 5, true)
-	date := sendRequest(handler, "GET", "/key", "").Header().Get("Last-Modified")
+	date := sendRequest(handler, "GET", "/a.deb", "").Header().Get("Last-Modified")
 	for _, test := range []struct {
 		generation, version          uint64
 		isConfirmed, isSame, isDated bool
@@ -51,11 +79,11 @@ func TestDateMatchesOnlyItsOwnValue(t *testing.T) {
 		{1, 4, true, false, false}, {0, 5, true, false, false}, {1, 5, false, false, false}, {0, 5 + 2*datedVersionCount, true, false, false},
 	} {
 		setItem(test.generation, test.version, test.isConfirmed)
-		revalidated := sendRequest(handler, "GET", "/key", "If-Modified-Since: "+date)
-		request, resumed := httptest.NewRequest(http.MethodGet, "/key", nil), httptest.NewRecorder()
+		revalidated := sendRequest(handler, "GET", "/a.deb", "If-Modified-Since: "+date)
+		request, resumed := httptest.NewRequest(http.MethodGet, "/a.deb", nil), httptest.NewRecorder()
 		request.Header = http.Header{"Range": {"bytes=2-"}, "If-Range": {date}}
 		handler.ServeHTTP(resumed, request)
-		statuses, expected := [3]int{revalidated.Code, resumed.Code, sendRequest(handler, "GET", "/key", "If-Unmodified-Since: "+date).Code}, [3]int{200, 200, 412}
+		statuses, expected := [3]int{revalidated.Code, resumed.Code, sendRequest(handler, "GET", "/a.deb", "If-Unmodified-Since: "+date).Code}, [3]int{200, 200, 412}
 		if test.isSame {
 			expected = [3]int{304, 206, 200}
 		}
