@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/bits"
 	"strings"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -45,13 +46,22 @@ func (c *Client) VisitChanges(ctx context.Context, cursor ChangeCursor, prefix s
 	if cursor.Size > log.head.Size || len(cursor.Hashes) != bits.OnesCount64(cursor.Size) {
 		return fmt.Errorf("%w: the cursor has size %d and %d hashes, and the confirmed log has size %d", ErrInvalid, cursor.Size, len(cursor.Hashes), log.head.Size)
 	}
+	// The provider and the aggregators get equal time, so short or slow pages of either can at most halve the rate.
+	var providerExcess time.Duration
 	for start := (protocol.Frontier{Size: cursor.Size, Hashes: cursor.Hashes}); start.Size < log.head.Size; {
+		log.prefersAggregators = providerExcess > 0
+		requestTime := time.Now()
 		page, err := callRetainingNode(ctx, log, func(ctx context.Context, node *routing.Node) (changePage, error) {
 			if start.Size == 0 {
 				return log.fetchEnd(ctx, node)
 			}
 			return log.fetchChanges(ctx, node, start.Clone(), prefix)
 		})
+		if log.prefersAggregators {
+			providerExcess -= time.Since(requestTime)
+		} else {
+			providerExcess += time.Since(requestTime)
+		}
 		if err == nil {
 			err = visit(page.changes, ChangeCursor{Log: log.ID, Size: page.end.Size, Hashes: page.end.Hashes})
 		}

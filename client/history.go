@@ -19,6 +19,9 @@ import (
 // maxHistoryLookups versions are looked up at once.
 const maxHistoryLookups = 16
 
+// maxServerTimeMillis is the end of the year 9999. A later time has no JSON encoding.
+const maxServerTimeMillis = 253_402_300_799_999
+
 // LoggedWrite is a write in a confirmed log.
 type LoggedWrite struct {
 	Key     string `json:"key"`
@@ -31,17 +34,21 @@ type LoggedWrite struct {
 	RegistrationVersion uint64 `json:"registration_version"`
 	// Index is the position in the log.
 	Index uint64 `json:"index"`
-	// ServerTime is by the provider's clock, which nobody checks.
+	// ServerTime is by the provider's clock, which nobody checks. It is zero if the claim is after the year 9999.
 	ServerTime time.Time `json:"server_time,omitzero"`
 }
 
 // NewLoggedWrite describes entry, which has a write and is at index. It verifies nothing.
 func NewLoggedWrite(index uint64, entry *protocol.Entry) LoggedWrite {
 	write := entry.Write
-	return LoggedWrite{
+	logged := LoggedWrite{
 		Key: write.Key, Version: write.Version, Deleted: write.Tombstone, ValueHash: write.ValueHash, Signer: write.Signer,
-		RegistrationVersion: write.RegistrationVersion, Index: index, ServerTime: time.UnixMilli(int64(entry.TimestampMillis)).UTC(),
+		RegistrationVersion: write.RegistrationVersion, Index: index,
 	}
+	if entry.TimestampMillis <= maxServerTimeMillis {
+		logged.ServerTime = time.UnixMilli(int64(entry.TimestampMillis)).UTC()
+	}
+	return logged
 }
 
 // ErrNotRetained means that the servers and aggregators have pruned an entry, or that it precedes the latest migration.
@@ -51,6 +58,8 @@ var ErrNotRetained = errors.New("no node retains the entry")
 type confirmedLog struct {
 	*auditedLog
 	head protocol.TreeHead
+	// prefersAggregators asks them before the provider, which is otherwise first because it is paid to serve.
+	prefersAggregators bool
 }
 
 // readConfirmedLog reads the record of key. It ignores the client's policy and fallback, because only the provider's confirmed answer has a head.
@@ -61,7 +70,7 @@ func (c *Client) readConfirmedLog(ctx context.Context, key string) (confirmedLog
 		err = c.readFromProvider(WithConfirmation(ctx, ConfirmationRequire), queries, items)
 	}
 	item := items[0]
-	log := confirmedLog{c.network.current.Load(), item.Head}
+	log := confirmedLog{auditedLog: c.network.current.Load(), head: item.Head}
 	if err == nil && !item.Confirmed {
 		err = ErrUnconfirmed
 	} else if err == nil && log.Generation != item.Generation {
@@ -130,8 +139,11 @@ func callRetainingNode[T any](ctx context.Context, log confirmedLog, attempt fun
 	var pruned sync.Map
 	seed := rand.Uint32()
 	aggregators, servers := log.listAggregators(seed), routing.OrderNodes(log.nodeSet.Load().servers, seed)
-	// The provider is first, because it is paid to serve.
-	result, err := routing.Call[T]{Nodes: slices.Concat(servers, aggregators), RoundTrip: &log.network.roundTrip, Attempt: func(ctx context.Context, node *routing.Node) (T, error) {
+	nodes := slices.Concat(servers, aggregators)
+	if log.prefersAggregators {
+		nodes = slices.Concat(aggregators, servers)
+	}
+	result, err := routing.Call[T]{Nodes: nodes, RoundTrip: &log.network.roundTrip, Attempt: func(ctx context.Context, node *routing.Node) (T, error) {
 		result, err := attempt(ctx, node)
 		if protocol.HasCode(err, protocol.CodePruned) {
 			pruned.Store(node, true)

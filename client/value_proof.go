@@ -53,7 +53,7 @@ func (c *Client) GetWithProof(ctx context.Context, key string) (item Item, encod
 	if err != nil {
 		return item, nil, err
 	}
-	covering := confirmedLog{log, audited}
+	covering := confirmedLog{auditedLog: log, head: audited}
 	proof.Receipt.AuditProof, err = callRetainingNode(ctx, covering, func(ctx context.Context, node *routing.Node) (*protocol.RangeProof, error) {
 		auditProof, err := covering.fetchProof(ctx, node, item.Head.Size)
 		if err == nil {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -100,14 +99,11 @@ func TestWatchResumesWithoutAGap(t *testing.T) {
 	defer receiver.Close()
 	arguments := "watch demo/k --json --webhook " + receiver.URL
 	first := c.startProcess(arguments)
-	testutil.WaitUntil(t, commandTimeout, "the cursor is stored", func() bool {
-		paths, _ := filepath.Glob(c.getPath("watch-state/watch-*.json"))
-		return len(paths) > 0
-	})
+	c.waitForWatchCursor()
 	first.stopWith(syscall.SIGKILL)
 	c.runWithCode(0, "stolen", "put demo/key")
 	c.runWithCode(0, "other", "put demo/other")
-	second := c.startProcess(arguments)
+	second := c.startProcess(arguments + "/?token=renewed")
 	c.runWithCode(0, "restored", "put demo/key")
 	for _, value := range []string{"stolen", "restored"} {
 		var change client.LoggedWrite

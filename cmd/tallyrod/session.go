@@ -18,6 +18,9 @@ const (
 	// defaultStateDirectoryName is beside the configuration file.
 	defaultStateDirectoryName = "client-state"
 	stateLockTimeout          = 60 * time.Second
+	// longRunningRetainedOperations is small because such a command reads only to learn the log's head.
+	longRunningRetainedOperations = 1000
+	stateLockDescription          = "another run to release the state directory"
 )
 
 // sessionFlags holds the flags of a command that runs a client.
@@ -26,6 +29,8 @@ type sessionFlags struct {
 	keyFile                string
 	continueAfterViolation bool
 	holdsPendingWrites     bool
+	// isLongRunning makes the client attest each epoch, and keep few operations.
+	isLongRunning bool
 	// isInspection makes the command work after a violation too, but with a warning and without sending a write.
 	isInspection     bool
 	violationWarning sync.Once
@@ -57,7 +62,7 @@ func (f *sessionFlags) loadConfig() (*client.Config, error) {
 // If the attestation is not covered, the command fails after it has printed that result.
 func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.Context, *client.Client) error) error {
 	ctx := command.Context()
-	setAwaited, stopNotices := startWaitNotices(command, "another run to release the state directory")
+	setAwaited, stopNotices := startWaitNotices(command, stateLockDescription)
 	defer stopNotices()
 	c, err := f.openClient(ctx)
 	if err != nil {
@@ -146,7 +151,11 @@ func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancel()
-	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), client.Options{ManualAttestation: true, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation || f.isInspection})
+	options := client.Options{ManualAttestation: !f.isLongRunning, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation || f.isInspection}
+	if f.isLongRunning {
+		options.RetainedOperations = longRunningRetainedOperations
+	}
+	c, err := client.Open(ctx, config, f.getStateDirectory(defaultStateDirectoryName), options)
 	if ctx.Err() != nil {
 		return c, err
 	}

@@ -50,32 +50,48 @@ func newWatchCommand() *cobra.Command {
 each is first sent as a JSON POST until the receiver answers 2xx.
 
 The first run starts now. A cursor in the state directory, by default ` + watchStateDirectoryName + `, makes
-a later run continue without a gap; a crash can repeat some changes. If the entries
-after the cursor are pruned or migrated, the command fails instead of skipping them.`,
+a later run continue without a gap, also with another URL; a crash can repeat some changes.
+If the entries after the cursor are pruned or migrated, the command fails instead of skipping them.`,
 		Example: "  tallyrod watch demo/ --webhook https://alerts.example.com/keys",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addSessionFlags(command)
 	webhookURL := command.Flags().String("webhook", "", "`URL` that receives each change at least once")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		flags.stateDirectory = flags.getStateDirectory(watchStateDirectoryName)
-		name := fmt.Sprintf("watch-%.16s.json", protocol.HashBytes([]byte(arguments[0]+"\x00"+*webhookURL)))
-		w := &watcher{command: command, prefix: arguments[0], cursorPath: filepath.Join(flags.stateDirectory, name)}
-		if *webhookURL != "" {
+		flags.stateDirectory, flags.isLongRunning = flags.getStateDirectory(watchStateDirectoryName), true
+		w := &watcher{command: command, prefix: arguments[0]}
+		if command.Flags().Changed("webhook") {
 			if w.sender, err = webhook.NewSender(*webhookURL); err != nil {
 				return markUsageError(err)
 			}
 		}
+		_, stopNotices := startWaitNotices(command, stateLockDescription+"; each watch needs its own --state-directory")
 		c, err := flags.openClient(command.Context())
-		if err != nil {
+		if stopNotices(); err != nil {
 			return err
 		}
-		return errors.Join(w.followChanges(command.Context(), c), c.Close(context.WithoutCancel(command.Context())))
+		if err = w.loadCursor(flags.stateDirectory, *webhookURL); err == nil {
+			err = w.followChanges(command.Context(), c)
+		}
+		return errors.Join(err, c.Close(context.WithoutCancel(command.Context())))
 	}
 	return command
 }
 
-func (w *watcher) followChanges(ctx context.Context, c *client.Client) error {
+// loadCursor reads the cursor of the prefix. A webhook has a second one, which does not depend on its URL, since that may hold a token that changes.
+func (w *watcher) loadCursor(directory, webhookURL string) error {
+	formatPath := func(receiver string) string {
+		return filepath.Join(directory, fmt.Sprintf("watch-%.16s.json", protocol.HashBytes([]byte(w.prefix+"\x00"+receiver))))
+	}
+	if w.cursorPath = formatPath(""); webhookURL != "" {
+		w.cursorPath = formatPath("webhook")
+		// The fourth release named the file by the URL.
+		if _, err := os.Stat(w.cursorPath); errors.Is(err, fs.ErrNotExist) {
+			if err := os.Rename(formatPath(webhookURL), w.cursorPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
 	var stored watchCursorFile
 	content, err := os.ReadFile(w.cursorPath)
 	if err == nil {
@@ -84,7 +100,11 @@ func (w *watcher) followChanges(ctx context.Context, c *client.Client) error {
 	if w.cursor = stored.Cursor; err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("cursor %s: %w", w.cursorPath, err)
 	}
-	err = wait.Repeat(ctx, watchInterval, func() error {
+	return nil
+}
+
+func (w *watcher) followChanges(ctx context.Context, c *client.Client) error {
+	err := wait.Repeat(ctx, watchInterval, func() error {
 		err := c.VisitChanges(ctx, w.cursor, w.prefix, func(changes []client.LoggedWrite, next client.ChangeCursor) error {
 			return w.reportChanges(ctx, changes, next)
 		})

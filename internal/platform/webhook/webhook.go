@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
@@ -20,9 +21,10 @@ import (
 
 const (
 	// SecretVariable is the environment variable that has the signing secret, in base64.
-	SecretVariable  = "TALLYROD_WEBHOOK_SECRET" //nolint:gosec // It is the variable's name.
-	minSecretLength = 32
-	deliveryTimeout = 15 * time.Second
+	SecretVariable   = "TALLYROD_WEBHOOK_SECRET" //nolint:gosec // It is the variable's name.
+	minSecretLength  = 32
+	deliveryTimeout  = 15 * time.Second
+	maxResponseBytes = 64 << 10
 )
 
 // Sender posts to one URL. No error quotes that, because it may hold a secret.
@@ -74,6 +76,7 @@ func (s *Sender) Post(ctx context.Context, id string, payload any) error {
 		return cmp.Or(errors.Unwrap(err), err) // *url.Error quotes the URL
 	}
 	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, maxResponseBytes) // The connection is reused only after its body is read. The status alone decides.
 	if response.StatusCode/100 != 2 {
 		return fmt.Errorf("the receiver answered with status %d", response.StatusCode)
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 
 	standardwebhooks "github.com/standard-webhooks/standard-webhooks/libraries/go"
@@ -31,5 +32,27 @@ func TestReceiverVerifiesASignedDelivery(t *testing.T) {
 		if err := sender.Post(t.Context(), "id", "payload"); (err == nil) != isSigned {
 			t.Errorf("signed is %t, and the delivery has error %v", isSigned, err)
 		}
+	}
+}
+
+func TestDeliveriesShareAConnection(t *testing.T) {
+	var addresses sync.Map
+	receiver := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		addresses.Store(request.RemoteAddr, true)
+		_, _ = io.WriteString(writer, `{"ok": true}`)
+	}))
+	defer receiver.Close()
+	sender, err := NewSender(receiver.URL)
+	testutil.RequireNoError(t, err)
+	const deliveryCount = 20
+	for range deliveryCount {
+		testutil.RequireNoError(t, sender.Post(t.Context(), "id", "payload"))
+	}
+	connectionCount := 0
+	for range addresses.Range {
+		connectionCount++
+	}
+	if connectionCount != 1 {
+		t.Errorf("%d deliveries used %d connections", deliveryCount, connectionCount)
 	}
 }
