@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -29,6 +30,9 @@ which 'tallyrod verify' checks the value offline.`,
 	flags.addFallbackFlag(command)
 	proofPath := command.Flags().String("proof", "", "write an offline proof of the value to this `file`, which takes up to 2 epochs")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("proof") && *proofPath == "" {
+			return newUsageError("--proof is empty; expected a file name")
+		}
 		var item client.Item
 		err := flags.runSession(command, func(ctx context.Context, c *client.Client) (err error) {
 			if *proofPath != "" {
@@ -66,12 +70,15 @@ which 'tallyrod verify' checks the value offline.`,
 func getWithProof(ctx context.Context, command *cobra.Command, c *client.Client, key, proofPath string) (client.Item, error) {
 	const timeoutEpochs = 10
 	timeout := timeoutEpochs * c.Network().Genesis().Ledger.EpochDuration()
-	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no consistent verdict has covered the read within %s; 'tallyrod status' names who delays it", timeout))
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx) // A deadline would replace the timeout of the read.
+	defer cancel(nil)
+	defer time.AfterFunc(timeout, func() {
+		cancel(fmt.Errorf("no consistent verdict has covered the read within %s; 'tallyrod status' names who delays it", timeout))
+	}).Stop()
 	printProgress(command, "the proof needs the final verdict of this epoch")
 	item, proof, err := c.GetWithProof(ctx, key)
 	if err != nil || proof == nil {
 		return item, cmp.Or(context.Cause(ctx), err)
 	}
-	return item, durable.ReplaceFile(proofPath, proof, 0o644)
+	return item, durable.WriteOutput(proofPath, proof, 0o644)
 }

@@ -3,10 +3,12 @@ package main
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
@@ -72,5 +74,15 @@ func TestConvictedLogGivesNoValueProof(t *testing.T) {
 	c.waitForStatus(reader, "a conviction", func(status *client.AuditStatus) bool { return status.Progress.Convicted })
 	if _, proof, err := reader.GetWithProof(c.Context(), "demo/key"); proof != nil || !errors.Is(err, client.ErrViolation) {
 		t.Errorf("the proof has %d bytes, with error %v; expected none and %v", len(proof), err, client.ErrViolation)
+	}
+}
+
+func TestValueProofReportsAFailedRead(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.killNodes(deployment.RoleServer)
+	if _, message := c.runWithCode(exitFailure, "", "get demo/key --proof key.proof"); !strings.Contains(message, client.ErrUnavailable.Error()) || strings.Contains(message, "no consistent verdict") {
+		t.Errorf("the message is %q; expected the error of the read", message)
 	}
 }

@@ -136,7 +136,7 @@ func (r *Request) Write(path string, replaces bool) error {
 	if err != nil {
 		return err
 	} else if replaces {
-		return durable.ReplaceFile(path, append(content, '\n'), 0o644)
+		return durable.WriteOutput(path, append(content, '\n'), 0o644)
 	}
 	return durable.CreateFile(path, append(content, '\n'), 0o644)
 }

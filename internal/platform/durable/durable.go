@@ -22,6 +22,14 @@ func ReplaceFile(path string, content []byte, mode fs.FileMode) error {
 	return StreamFile(path, mode, writeContent(content))
 }
 
+// WriteOutput is ReplaceFile for a path that the user has named. It writes through a link, and into a device or a pipe, instead of replacing it.
+func WriteOutput(path string, content []byte, mode fs.FileMode) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return os.WriteFile(path, content, mode)
+	}
+	return ReplaceFile(path, content, mode)
+}
+
 // StreamFile is ReplaceFile for the content that write produces.
 func StreamFile(path string, mode fs.FileMode, write func(*os.File) error) error {
 	return writeFile(path, mode, mode|(mode&0o444)>>2, write, os.Rename)

@@ -33,3 +33,11 @@ func TestCreateKeepsAndReplaceOverwrites(t *testing.T) {
 		t.Fatal("MakeDirectory accepted the path of a file")
 	}
 }
+
+func TestOutputIsWrittenThroughALink(t *testing.T) {
+	target, link := filepath.Join(t.TempDir(), "target"), filepath.Join(t.TempDir(), "link")
+	testutil.RequireNoError(t, errors.Join(os.Symlink(target, link), WriteOutput(link, []byte("content"), 0o644)))
+	if content, err := os.ReadFile(target); string(content) != "content" {
+		t.Errorf("the link's target has %q, with error %v", content, err)
+	}
+}
