@@ -126,6 +126,9 @@ func TestFindRefusesTheProofOfAnotherRecord(t *testing.T) {
 	if entry, err := h.Find(t.Context(), "epoch-1"); err != nil || entry.Verdict.Epoch != 1 || h.pageCount.Load() > 0 {
 		t.Errorf("Find returned %+v, %v after %d pages", entry, err, h.pageCount.Load())
 	}
+	if entry, err := h.Find(t.Context(), fmt.Sprintf("epoch-1-%.8s", h.genesis.Log.Descriptor.ComputeID())); err != nil || entry.ID != "epoch-1" {
+		t.Errorf("with the first log's suffix, Find returned %+v, %v", entry, err)
+	}
 	if entry, err := h.Find(t.Context(), "epoch-2"); err == nil {
 		t.Errorf("Find returned %s for epoch-2", entry.ID)
 	}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
@@ -78,6 +79,9 @@ func (r *Reader) Get(ctx context.Context, index uint64) (*Entry, error) {
 
 // Find is Get for the entry with an ID. It takes one call, however long the history is.
 func (r *Reader) Find(ctx context.Context, id string) (*Entry, error) {
+	if match := idPattern.FindStringSubmatch(id); match != nil && match[3] == fmt.Sprintf("-%.8s", r.genesis.Log.Descriptor.ComputeID()) {
+		id = strings.TrimSuffix(id, match[3]) // The first log's labels have no suffix.
+	}
 	proof, err := r.ledger.FindRecordProof(ctx, id, r.contract.LabelRecord)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { chromium, type Page } from "playwright-core";
 import { findChromium } from "./browser.js";
 
 const time = "2030-01-02T03:04:05Z";
@@ -73,4 +73,46 @@ test("the dashboard shows only what it knows", async (context) => {
 test("the dashboard shows no load of servers that do not answer", async (context) => {
   const page = await openDashboard(context);
   assert.deepEqual(await page.locator("#load strong").allInnerTexts(), ["unknown", "unknown", "2", "unknown"]);
+});
+
+async function searchRecord(page: Page, query: string) {
+  await page.fill("#search input", query);
+  await page.click("#search button");
+}
+
+test("a search for an ID opens the first log's record, and one for a number the latest log's", async (context) => {
+  const page = await openDashboard(context);
+  const logs = [
+    { log: "first", id_suffix: "", first_epoch: 0, end_epoch: 33, conviction_count: 1 },
+    { log: "log", id_suffix: "-0123abcd", first_epoch: 32, end_epoch: 40, conviction_count: 0 },
+  ];
+  await page.route("**/snapshot.json", (route) => route.fulfill({ json: { ...snapshot, generation: 1, id_suffix: "-0123abcd", logs } }));
+  await page.waitForSelector("#logs tr[data-key]");
+  for (const [query, expectedID] of [
+    ["epoch-32", "epoch-32"],
+    ["32", "epoch-32-0123abcd"],
+    ["epoch-35", "epoch-35-0123abcd"],
+  ] as const) {
+    await searchRecord(page, query);
+    assert.equal(await page.evaluate(() => location.hash), `#${expectedID}`);
+  }
+  await searchRecord(page, "..");
+  await page.getByText('".." is not an epoch number').waitFor();
+});
+
+test("a link shows and focuses its record on a phone, although the record arrives before the snapshot", async (context) => {
+  const page = await openDashboard(context, conviction.id, conviction, conviction);
+  await page.setViewportSize({ width: 360, height: 400 });
+  await page.route("**/snapshot.json", async (route) => {
+    await page.waitForSelector("#selection h3", { state: "attached" });
+    await route.fulfill({ json: snapshot });
+  });
+  await page.reload();
+  await page.waitForSelector("#selection:focus");
+  const box = await page.locator("#selection").boundingBox();
+  assert.ok(box && box.y < 400 && box.y + box.height > 0, `the record is at ${JSON.stringify(box)}`);
+  await page.keyboard.press("Tab");
+  assert.match(await page.innerText(":focus"), /^Download conviction-0/);
+  // Without this attribute, a failed download replaces the page.
+  assert.equal(await page.getAttribute(":focus", "download"), "");
 });

@@ -43,6 +43,15 @@ async function fetchJSON(path, timeoutMillis) {
   return response.json();
 }
 
+// The selection has its position only after the first snapshot has shown the page.
+function focusSelection() {
+  if (!snapshot || !selection.needsFocus) return;
+  selection.needsFocus = false;
+  const element = document.getElementById("selection");
+  element.focus({ preventScroll: true });
+  element.scrollIntoView({ block: "nearest" });
+}
+
 async function pollSnapshot() {
   const main = document.querySelector("main"), failure = document.getElementById("failure");
   try {
@@ -52,6 +61,7 @@ async function pollSnapshot() {
     renderEpochs(snapshot, selection.id);
     renderSelection(selection, snapshot);
     failure.hidden = true;
+    focusSelection();
   } catch (error) {
     setChildren("failure", `No current data: ${error.message}.`, snapshot && ` The data below is ${formatNumber((Date.now() - snapshot.receivedMillis) / 1000)} s old.`);
     setHeadline("unverified", "Disconnected", true);
@@ -64,6 +74,10 @@ async function pollSnapshot() {
 // Repeats a failed request while the record is selected, because it may become final or reachable.
 async function fetchEntry(current) {
   if (selection !== current) return;
+  if (/^\.\.?$/.test(current.id)) { // The browser would resolve it as a path.
+    current.error = `"${current.id}" is not an epoch number or a record ID`;
+    return;
+  }
   try {
     current.entry = await fetchJSON(`entries/${encodeURIComponent(current.id)}`, searchTimeoutMillis);
   } catch (error) {
@@ -81,7 +95,8 @@ async function loadSelection() {
   await fetchEntry(current);
   if (selection !== current) return;
   renderSelection(current, snapshot);
-  document.getElementById("selection").scrollIntoView({ block: "nearest" });
+  current.needsFocus = true;
+  focusSelection();
 }
 
 document.getElementById("search").addEventListener("submit", (event) => {

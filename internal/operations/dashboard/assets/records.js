@@ -1,7 +1,7 @@
 import { createElement, createTable, formatTime, setChildren } from "./dom.js";
 
 const createLink = (entry, text = entry.id) => createElement("a", { href: `#${entry.id}` }, text);
-const createDownloadLink = (entry, text) => createElement("a", { href: `records/${entry.record_index}` }, text);
+const createDownloadLink = (entry, text) => createElement("a", { href: `records/${entry.record_index}`, download: "" }, text);
 
 function describeLastConsistent({ last_consistent, has_no_consistent }) {
   if (!last_consistent) return `${has_no_consistent ? "No epoch of this log was consistent. " : ""}Any unconfirmed read may have been stale. `;
@@ -66,12 +66,15 @@ export function renderLogs({ logs = [], loading_logs, generation, log: latestLog
     ]), ordered.map((log) => log.log)));
 }
 
-// Returns the record ID that a search stands for: a number is an epoch, and an ID without a log is that of the latest log that has it.
+// Returns the record ID that a search stands for. An ID such as epoch-7 is that of the first log's record, if there is one.
+// Otherwise a number is an epoch, and the record is that of the latest log that has it.
 export function parseSearch(text, snapshot) {
   const query = text.trim().toLowerCase(), match = /^(epoch|conviction)?[\s-]*(\d+)$/.exec(query);
   if (!match) return query;
-  const kind = match[1] ?? "epoch", number = Number(match[2]);
-  return formatID(kind, number, findLogs(kind, number, snapshot).at(-1) ?? (snapshot.loading_logs ? { id_suffix: "" } : snapshot));
+  const kind = match[1] ?? "epoch", number = Number(match[2]), logs = findLogs(kind, number, snapshot), firstLog = { id_suffix: "" };
+  const isID = query === formatID(kind, number, firstLog);
+  if (isID && (snapshot.loading_logs || logs.some((log) => !log.id_suffix))) return query;
+  return formatID(kind, number, logs.at(-1) ?? (snapshot.loading_logs ? firstLog : snapshot));
 }
 
 // Links the previous and the next record of the entry's log, and those with its number in other logs.
@@ -90,7 +93,7 @@ export function renderSelection({ id, entry, error }, snapshot) {
     createElement("h3", {}, entry.id, createElement("small", { class: "muted" }, ` ${formatTime(entry.time)}`, snapshot?.generation > 0 && ` · log ${entry.log.slice(0, 8)}`)),
     createElement("ul", {}, [...entry.explanation, ...describeCoverage(entry, snapshot)].map((sentence) => createElement("li", {}, sentence))),
     createElement("p", { class: "actions" },
-      createDownloadLink(entry, `Download ${entry.id}.json`), createElement("a", { href: "genesis.json" }, "genesis.json"), createLink(entry, "Link to this record"),
+      createDownloadLink(entry, `Download ${entry.id}.json`), createElement("a", { href: "genesis.json", download: "" }, "genesis.json"), createLink(entry, "Link to this record"),
       createElement("code", { class: "muted" }, `tallyrod verify ${entry.id}.json --genesis genesis.json`)),
     snapshot && createElement("p", { class: "actions" }, listRelatedLinks(entry, snapshot)));
 }
