@@ -3,9 +3,9 @@ package client
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -52,7 +52,7 @@ type Config struct {
 
 // LoadConfig reads client.yaml and resolves its relative paths.
 func LoadConfig(path string) (*Config, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, yamlfile.MaxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
@@ -81,7 +81,7 @@ func parseConfig(data []byte) (*Config, error) {
 
 // LoadGenesis reads and validates GenesisFile.
 func (c *Config) LoadGenesis() (*protocol.Genesis, error) {
-	data, err := os.ReadFile(c.GenesisFile)
+	data, err := inputfile.Read(c.GenesisFile, inputfile.MaxGenesisBytes)
 	if err != nil {
 		return nil, fmt.Errorf("genesis_file: %w", err)
 	}

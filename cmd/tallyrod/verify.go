@@ -3,13 +3,13 @@ package main
 import (
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/verify"
 )
@@ -62,7 +62,7 @@ Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 				return markUsageError(err)
 			}
 			if command.Flags().Changed("value") {
-				if expected.value, err = os.ReadFile(expected.valuePath); err != nil {
+				if expected.value, err = inputfile.Read(expected.valuePath, protocol.MaxValueBytes); err != nil {
 					return newUsageError("--value: %w", err)
 				}
 			} else if verify.IsValueProof(content) {

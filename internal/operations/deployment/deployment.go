@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -107,7 +108,7 @@ func Load(directory string) (*Deployment, error) {
 
 // LoadGenesis reads and validates the genesis file at path.
 func LoadGenesis(path string) (*protocol.Genesis, error) {
-	content, err := os.ReadFile(path)
+	content, err := inputfile.Read(path, inputfile.MaxGenesisBytes)
 	if err != nil {
 		return nil, err
 	}

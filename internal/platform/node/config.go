@@ -3,10 +3,10 @@ package node
 import (
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"reflect"
 
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/internal/platform/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -78,7 +78,7 @@ func (c Config) validate() error {
 // the directory of the file.
 func LoadYAML[T any](path string) (T, error) {
 	var config T
-	content, err := os.ReadFile(path)
+	content, err := inputfile.Read(path, yamlfile.MaxBytes)
 	if err != nil {
 		return config, err
 	}

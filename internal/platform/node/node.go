@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +24,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/internal/platform/keyfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -109,7 +109,7 @@ func (n *Node) open(role string) (err error) {
 }
 
 func (n *Node) loadIdentity() error {
-	content, err := os.ReadFile(n.Config.GenesisFile)
+	content, err := inputfile.Read(n.Config.GenesisFile, inputfile.MaxGenesisBytes)
 	if err == nil {
 		n.Genesis, err = protocol.ParseGenesis(content)
 	}

@@ -1,6 +1,7 @@
 package yamlfile
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,19 +14,21 @@ import (
 )
 
 const (
-	// maxBytes bounds a file, both as it is written and with its aliases expanded.
-	maxBytes = 1 << 20
+	// MaxBytes bounds a file, both as it is written and with its aliases expanded.
+	MaxBytes = 1 << 20
 	// maxDepth bounds the nesting by brackets and by indentation. The parser's memory is quadratic in the depth.
 	maxDepth = 32
+	// The parser's time is quadratic in the names of a mapping, and each node has a copy of the names that lead to it.
+	maxNames, maxTokens, maxPathBytes = 20_000, 200_000, 1024
 )
 
 // parseWithinLimits refuses content that would take the decoder far more memory than its size.
 func parseWithinLimits(content string) (*ast.File, error) {
-	if len(content) > maxBytes {
-		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(content), maxBytes)
+	if len(content) > MaxBytes {
+		return nil, fmt.Errorf("file has %d bytes; the limit is %d", len(content), MaxBytes)
 	}
 	tokens := lexer.Tokenize(content)
-	if err := checkDepth(tokens); err != nil {
+	if err := cmp.Or(checkDepth(tokens), checkNames(tokens)); err != nil {
 		return nil, err
 	}
 	file, err := parser.Parse(tokens, 0)
@@ -67,6 +70,43 @@ func checkDepth(tokens token.Tokens) error {
 	return nil
 }
 
+// checkNames bounds the number of tokens and names, and the path of each name.
+func checkNames(tokens token.Tokens) error {
+	if len(tokens) > maxTokens {
+		return fmt.Errorf("file has %d tokens; the limit is %d", len(tokens), maxTokens)
+	}
+	type openName struct{ bracketDepth, indentation, pathBytes int }
+	path := []openName{{indentation: -1}}
+	var current openName
+	lineNumber, nameCount := 0, 0
+	for index, next := range tokens {
+		if next.Position.Line != lineNumber && next.Type != token.SequenceEntryType {
+			if lineNumber = next.Position.Line; current.bracketDepth == 0 {
+				current.indentation = next.Position.Column
+			}
+		}
+		switch next.Type {
+		case token.SequenceStartType, token.MappingStartType:
+			current.bracketDepth++
+		case token.SequenceEndType, token.MappingEndType:
+			current.bracketDepth = max(0, current.bracketDepth-1)
+		case token.MappingValueType:
+			for last := path[len(path)-1]; cmp.Or(cmp.Compare(last.bracketDepth, current.bracketDepth), cmp.Compare(last.indentation, current.indentation)) >= 0; last = path[len(path)-1] {
+				path = path[:len(path)-1]
+			}
+			current.pathBytes = path[len(path)-1].pathBytes + 1 + len(tokens[max(0, index-1)].Value)
+			switch path, nameCount = append(path, current), nameCount+1; {
+			case current.pathBytes > maxPathBytes:
+				return fmt.Errorf("line %d: the name and those above it exceed the limit of %d bytes", lineNumber, maxPathBytes)
+			case nameCount > maxNames:
+				return fmt.Errorf("line %d: the file exceeds the limit of %d names", lineNumber, maxNames)
+			}
+		default:
+		}
+	}
+	return nil
+}
+
 // expansionCounter computes the size of a document with its aliases expanded, without expanding them.
 type expansionCounter struct {
 	anchorBytes map[string]int
@@ -94,8 +134,8 @@ func (c *expansionCounter) Visit(node ast.Node) ast.Visitor {
 		size, isDefined := c.anchorBytes[name]
 		if c.byteCount += size; !isDefined {
 			c.err = fmt.Errorf("line %d: alias *%s does not follow a complete anchor &%s", lineNumber, name, name)
-		} else if c.byteCount > maxBytes {
-			c.err = fmt.Errorf("line %d: alias *%s expands the file beyond the limit of %d bytes", lineNumber, name, maxBytes)
+		} else if c.byteCount > MaxBytes {
+			c.err = fmt.Errorf("line %d: alias *%s expands the file beyond the limit of %d bytes", lineNumber, name, MaxBytes)
 		}
 	default:
 		c.byteCount += 1 + len(node.GetToken().Value)

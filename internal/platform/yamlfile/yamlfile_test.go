@@ -32,14 +32,25 @@ func TestExpansionBeyondTheLimitsIsRefused(t *testing.T) {
 		}
 		return strings.Join(lines, "\n") + "\nformat_version: *a12\n"
 	}
+	repeatLines := func(count int, formatLine func(index int) string) string {
+		lines := make([]string, count)
+		for index := range lines {
+			lines[index] = formatLine(index)
+		}
+		return strings.Join(lines, "\n")
+	}
 	for content, expected := range map[string]string{
+		strings.Repeat("k", 100_000) + ":\n- 1\n": "line 1: the name and those above it exceed",
+		repeatLines(5, func(index int) string { return strings.Repeat("  ", index) + "- " + strings.Repeat("k", 300) + ":" }): "line 4: the name and those above it exceed",
+		repeatLines(30_000, func(index int) string { return fmt.Sprintf("k%d:", index) }):                                     "the limit of 20000 names",
+		strings.Repeat("- 1\n", 200_000):         "the limit is 200000",
 		nestAliases("[%s]"):                      "expands the file beyond the limit",
 		nestAliases("{<<: [%s]}"):                "expands the file beyond the limit",
 		"a: &a [*a, *a]":                         "line 1: alias *a does not follow a complete anchor",
 		"a: &a [1]\nb: &a [*a, *a]":              "line 2: anchor &a is defined twice",
 		"a: " + strings.Repeat("[", 50_000):      "nesting exceeds the limit",
 		strings.Repeat("- ", 50_000):             "nesting exceeds the limit",
-		"a: " + strings.Repeat("text", maxBytes): "the limit is 1048576",
+		"a: " + strings.Repeat("text", MaxBytes): "the limit is 1048576",
 	} {
 		if err := Decode([]byte(content), new(any)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.30q gives error %v; expected %q", content, err, expected)

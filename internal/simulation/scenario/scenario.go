@@ -4,7 +4,6 @@ package scenario
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -14,6 +13,7 @@ import (
 	"github.com/goccy/go-yaml/token"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/platform/inputfile"
 	"github.com/tallyrod/tallyrod/internal/platform/yamlfile"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -218,7 +218,7 @@ func NewDefault() *Scenario {
 
 // Load reads and validates a scenario file. The default name is the file's, without its extension.
 func Load(path string) (*Scenario, error) {
-	data, err := os.ReadFile(path)
+	data, err := inputfile.Read(path, yamlfile.MaxBytes)
 	if err != nil {
 		return nil, fmt.Errorf("scenario: %w", err)
 	}
