@@ -88,14 +88,7 @@ func (l *auditedLog) requestProgress(ctx context.Context, aggregator *routing.No
 // fetchProgress returns the latest progress that any of aggregatorCount
 // aggregators proves, or that the validators do if too few answer.
 func (l *auditedLog) fetchProgress(ctx context.Context, aggregatorCount int) (protocol.Progress, error) {
-	aggregatorCtx, cancel := context.WithTimeout(ctx, l.network.roundTrip.ExtendTimeout(progressTimeout))
-	defer cancel()
-	_, err := routing.Call[provenProgress]{
-		Nodes: l.listAggregators(rand.Uint32()), NeededCount: aggregatorCount, RoundTrip: &l.network.roundTrip,
-		Attempt: func(ctx context.Context, aggregator *routing.Node) (provenProgress, error) {
-			return l.requestProgress(ctx, aggregator, 0)
-		},
-	}.Run(aggregatorCtx)
+	_, err := l.queryAggregators(ctx, aggregatorCount)
 	if err != nil {
 		_, err = l.network.startRefresh().wait(ctx)
 	} else {
@@ -104,10 +97,28 @@ func (l *auditedLog) fetchProgress(ctx context.Context, aggregatorCount int) (pr
 	return l.getProgress(), err
 }
 
+// queryAggregators returns the latest records of aggregatorCount aggregators, or of fewer with an error.
+func (l *auditedLog) queryAggregators(ctx context.Context, aggregatorCount int) ([]provenProgress, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.network.roundTrip.ExtendTimeout(progressTimeout))
+	defer cancel()
+	return routing.Call[provenProgress]{
+		Nodes: l.listAggregators(rand.Uint32()), NeededCount: aggregatorCount, RoundTrip: &l.network.roundTrip,
+		MaxHedgeDelay: l.network.roundTrip.ExtendTimeout(progressTimeout) / 2,
+		Attempt: func(ctx context.Context, aggregator *routing.Node) (provenProgress, error) {
+			return l.requestProgress(ctx, aggregator, 0)
+		},
+	}.Run(ctx)
+}
+
+// getWitnessCount returns f+1 of aggregator group 0.
+func (l *auditedLog) getWitnessCount() int {
+	group := l.nodeSet.Load().configurations[0].AggregatorGroups[0]
+	return len(group) - group.Quorum() + 1
+}
+
 // fetchRecentProgress asks f+1 aggregators, so that a faulty one cannot hide a record.
 func (l *auditedLog) fetchRecentProgress(ctx context.Context) (protocol.Progress, error) {
-	group := l.nodeSet.Load().configurations[0].AggregatorGroups[0]
-	return l.fetchProgress(ctx, len(group)-group.Quorum()+1)
+	return l.fetchProgress(ctx, l.getWitnessCount())
 }
 
 // GetProgress returns the verified, final state of the audit of the directory's
@@ -129,6 +140,8 @@ type progressPoller struct {
 	source    *routing.Node
 	// sampledAt is when poll last read a validator's state. It does so once an epoch without new records, because a replaced aggregator has none.
 	sampledAt time.Time
+	// comparedAt is the time of the first record, or of the latest comparison of source with the aggregators.
+	comparedAt time.Time
 }
 
 // poll returns the latest progress when there is a new record, or after pollTimeout.
@@ -152,6 +165,7 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 	switch {
 	case err == nil:
 		p.nextIndex, p.source = next.recordIndex+1, next.source
+		p.skipOldRecords(ctx)
 		_ = log.followConfiguration(ctx)
 	case ctx.Err() == nil && (!answered.Load() || log.status.Load().Convicted || time.Since(p.sampledAt) > log.network.genesis.Ledger.EpochDuration()):
 		if _, err := log.network.startFinalStateSample().wait(ctx); err == nil {
@@ -160,6 +174,21 @@ func (p *progressPoller) poll(ctx context.Context) protocol.Progress {
 		_ = wait.Sleep(ctx, log.network.genesis.Ledger.BlockInterval())
 	}
 	return log.getProgress()
+}
+
+// skipOldRecords asks f+1 aggregators twice an epoch, because one source could hand out the whole history, one record at a time.
+func (p *progressPoller) skipOldRecords(ctx context.Context) {
+	if p.comparedAt.IsZero() {
+		p.comparedAt = time.Now()
+	}
+	if time.Since(p.comparedAt) < p.log.network.genesis.Ledger.EpochDuration()/2 {
+		return
+	}
+	p.comparedAt = time.Now()
+	latest, _ := p.log.queryAggregators(ctx, p.log.getWitnessCount()) // The next comparison asks again.
+	for _, record := range latest {
+		p.nextIndex = max(p.nextIndex, record.recordIndex+1)
+	}
 }
 
 func (p *progressPoller) preferSource(nodes []*routing.Node) []*routing.Node {

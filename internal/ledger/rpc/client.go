@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
@@ -51,6 +52,8 @@ type Client struct {
 	ownsConns  bool
 
 	recordTimes recordTimesCache
+	// pageDuration is the transfer time of the latest verified page of records.
+	pageDuration atomic.Int64
 	// relayedFinal is the highest argument of AddFinalState, or nil.
 	relayedFinal wait.Value[*api.FinalState]
 }

@@ -23,7 +23,7 @@ const (
 // GetRecordProof returns the verified proof of the final record at index. It
 // fails with protocol.CodeNotFound if there is no such record yet.
 func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.RecordProof, error) {
-	return readFinal(ctx, c, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+	return readFinal(ctx, c, 0, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
 		proof := new(protocol.RecordProof)
 		if err := c.callWire(ctx, validator, protocol.RouteRecordProof, &protocol.RecordRequest{Index: index}, proof); err != nil {
 			return nil, err
@@ -38,7 +38,7 @@ func (c *Client) GetRecordProof(ctx context.Context, index uint64) (*protocol.Re
 // FindRecordProof returns the verified proof of the final record that labelRecord,
 // the application's LabelRecord, maps to label. It fails with protocol.CodeNotFound if there is none.
 func (c *Client) FindRecordProof(ctx context.Context, label string, labelRecord func(record []byte) string) (*protocol.RecordProof, error) {
-	return readFinal(ctx, c, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
+	return readFinal(ctx, c, 0, func(ctx context.Context, validator int) (*protocol.RecordProof, error) {
 		proof := new(protocol.RecordProof)
 		if err := c.callWire(ctx, validator, api.RouteFindRecord, &api.LabelRequest{Label: label}, proof); err != nil {
 			return nil, err
@@ -93,9 +93,15 @@ func (c *Client) VisitRecords(ctx context.Context, firstIndex uint64, visit func
 	}
 }
 
+// fetchRecordPage allows for the time of the previous page, so that a slow link carries copies only of the first.
 func (c *Client) fetchRecordPage(ctx context.Context, firstIndex uint64) ([]api.Record, error) {
-	return readFinal(ctx, c, func(ctx context.Context, validator int) ([]api.Record, error) {
-		return c.GetRecordPage(ctx, validator, firstIndex)
+	return readFinal(ctx, c, time.Duration(c.pageDuration.Load()), func(ctx context.Context, validator int) ([]api.Record, error) {
+		startTime := time.Now()
+		page, err := c.GetRecordPage(ctx, validator, firstIndex)
+		if err == nil {
+			c.pageDuration.Store(int64(time.Since(startTime)))
+		}
+		return page, err
 	})
 }
 

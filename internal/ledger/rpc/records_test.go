@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -61,5 +62,38 @@ func TestSlowPageIsNeitherTimedOutNorFetchedFromEveryValidator(t *testing.T) {
 	}
 	if count := int(requestCount.Load()); count == len(genesis.Validators) {
 		t.Errorf("all %d validators sent the page, although the first one kept sending", count)
+	}
+	requestCount.Store(0)
+	if _, err := client.fetchRecordPage(t.Context(), 0); err != nil || requestCount.Load() != 1 {
+		t.Errorf("%d validators sent the next page, error %v; expected 1", requestCount.Load(), err)
+	}
+}
+
+// The first validator that is asked sends padding at 80 KiB/s until the call ends.
+func TestValidatorWithAnEndlessPageDoesNotHoldARead(t *testing.T) {
+	genesis := protocoltest.NewGenesis(1)
+	encoded := wire.Encode(makeRecordPage(t, genesis, 8))
+	var requestCount atomic.Int32
+	for index := range genesis.Validators {
+		validator := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if requestCount.Add(1) > 1 {
+				_, _ = writer.Write(encoded)
+				return
+			}
+			writer.Header().Set("Content-Length", strconv.Itoa(protocol.MaxValueBytes))
+			for err := error(nil); err == nil; err = wait.Sleep(request.Context(), 100*time.Millisecond) {
+				_, _ = writer.Write(make([]byte, 8<<10))
+			}
+		}))
+		t.Cleanup(validator.Close)
+		genesis.Validators[index].URL = validator.URL
+	}
+	client, err := NewClient(genesis, Options{})
+	testutil.RequireNoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if records, err := client.fetchRecordPage(ctx, 0); err != nil || len(records) != 8 {
+		t.Errorf("the page has %d records, error %v; expected 8", len(records), err)
 	}
 }

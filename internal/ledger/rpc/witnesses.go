@@ -28,7 +28,8 @@ func (c *Client) newWitnessError(ctx context.Context, answerCount int, cause err
 
 // readFinal returns the first result that read has verified. It fails with
 // protocol.CodeNotFound only if more than a third of the validators answer so.
-func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Context, validator int) (T, error)) (T, error) {
+// A validator may take transferTime longer than usual before another is asked too.
+func readFinal[T any](ctx context.Context, c *Client, transferTime time.Duration, read func(ctx context.Context, validator int) (T, error)) (T, error) {
 	type answer struct {
 		value T
 		err   error
@@ -50,6 +51,7 @@ func readFinal[T any](ctx context.Context, c *Client, read func(ctx context.Cont
 		call.HedgeDelay, call.RoundTrip, call.Hold = 0, new(routing.RoundTrip), tlsRecordDelay
 		call.RoundTrip.AddSample(hedgeDelay / 2)
 	}
+	call.Hold, call.WitnessCount = call.Hold+transferTime, c.genesis.GetValidatorWitnessCount()
 	result, err := call.GetFirst(ctx)
 	if err == nil {
 		return result.value, result.err

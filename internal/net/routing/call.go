@@ -26,7 +26,7 @@ type Call[T any] struct {
 	Hold time.Duration
 	// HedgesToAll starts all remaining nodes instead of one more, even if the first answers other calls or keeps sending bytes.
 	HedgesToAll bool
-	// WitnessCount, if set, bounds the nodes that are tried in the first maxBusyWait while none has answered.
+	// WitnessCount, if set, bounds the nodes that are tried in the first maxBusyWait while none has answered, and those that send a large response at once.
 	// So many include an honest one, and each further one would add to an overload.
 	WitnessCount int
 	// ReplacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
@@ -192,7 +192,8 @@ func (r *runningCall[T]) recordProgress(attempted *target, byteCount int) {
 	if totalBytes := r.schedule.countBytes(); time.Duration(totalBytes)*maxTimePerByte >= now-r.schedule.startedAt {
 		countedBytes = totalBytes
 	}
-	if addedBytes := countedBytes - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil && !r.replicas.isOversized(attempted.byteCount) {
+	if addedBytes := countedBytes - max(r.maxByteCount, maxSmallTransferBytes); addedBytes > 0 && r.timeout != nil && !r.replicas.isOversized(attempted.byteCount) &&
+		r.schedule.successCount < r.schedule.neededCount {
 		r.maxByteCount = countedBytes
 		r.timeout.recordProgress(addedBytes, attempted.byteCount)
 	}
@@ -216,6 +217,9 @@ func (r *runningCall[T]) recordOutcome(ctx context.Context, finished outcome[T])
 	}
 	if isSmall && r.HedgeDelay == 0 {
 		r.addSample(sample)
+	}
+	if r.timeout != nil && r.IsComplete != nil && len(r.results)+1 == r.schedule.neededCount { // Every further node may be faulty.
+		r.timeout.revokeDrainTime()
 	}
 	if r.results = append(r.results, finished.value); r.IsSufficient != nil && r.IsSufficient(finished.value) {
 		return true, nil

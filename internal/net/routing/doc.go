@@ -12,6 +12,8 @@
 //   - Late attempt: No byte has moved for the hedge delay plus 4 µs for each byte so far, counted up to 4 MiB; or the transfer averages
 //     under 16 KiB/s. A node that answered another call in the last 200 ms gets 1.5 s. A call of /v1/attest is late after at most a third
 //     of its timeout of 5 s.
+//   - Slow answer: Except for reads and writes, progress defers a hedge by at most 1 s, or by the call's age at the attempt's start if that
+//     is more. A download of a large page or value stops adding copies once f + 1 run. After a quorum, no bytes postpone the timeout.
 //   - Hedging: A late or failed attempt is replaced at once by one to the next node. None is canceled before the call ends. A process
 //     hedges at most 256 reads and writes at a time.
 //   - Dial budget: A client has one unanswered dial to a further replica at a time, for reads and writes. The next may start 1.5 s later,

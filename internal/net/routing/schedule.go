@@ -15,8 +15,10 @@ const (
 	// maxBusyWait bounds the wait for a node that is slow but answers other calls.
 	// Hedging such calls at once would multiply the load of an overloaded cluster.
 	maxBusyWait = 1500 * time.Millisecond
-	minBackoff  = 25 * time.Millisecond
-	maxBackoff  = time.Second
+	// minTransferTime is how long progress defers the hedge of a call to the auditors. A faulty one can send padding at any rate.
+	minTransferTime = time.Second
+	minBackoff      = 25 * time.Millisecond
+	maxBackoff      = time.Second
 	// maxHedgeToAllDelay keeps a provider that inflates the round trip, together with one faulty aggregator, from delaying its conviction.
 	maxHedgeToAllDelay = 500 * time.Millisecond
 	// maxHeaderBytes exceeds the header of a request, which the transport sends at most twice in one attempt.
@@ -150,6 +152,17 @@ func (s *schedule) isHedgingToAll() bool {
 	return s.hedgesToAll && len(s.targets) > s.neededCount && s.targets[s.neededCount].wasStarted
 }
 
+// isRunningAtWitnesses reports whether the running attempts are known to include one at an honest node.
+func (s *schedule) isRunningAtWitnesses() bool {
+	runningCount := 0
+	for _, attempted := range s.targets {
+		if attempted.isRunning {
+			runningCount++
+		}
+	}
+	return s.witnessCount > 0 && runningCount >= s.witnessCount
+}
+
 // updateLateness returns when running is late unless it makes progress, and marks it and its node if that time has come.
 func (s *schedule) updateLateness(running *target, isInitial bool, now time.Duration) (lateAt time.Duration) {
 	if s.fixedHedgeDelay > 0 {
@@ -164,6 +177,9 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 		delay += (handshakeRoundTrips - 1) * roundTrip
 	}
 	lateAt = delay + min(running.progressAt+getDrainTime(running.byteCount), running.sentAt+time.Duration(running.byteCount)*maxTimePerByte)
+	if s.replicas == nil && !s.isRunningAtWitnesses() { // The delays double, so that a slow link carries few copies.
+		lateAt = min(lateAt, running.sentAt+delay+max(minTransferTime, running.sentAt-s.startedAt))
+	}
 	if s.maxHedgeDelay > 0 { // It also applies to a node that keeps sending bytes.
 		lateAt = min(lateAt, running.sentAt+s.maxHedgeDelay)
 	}

@@ -72,6 +72,16 @@ func (c *timeoutContext) recordProgress(addedBytes, byteCount int) {
 	}
 }
 
+// revokeDrainTime lets the timeout end as if it had just restarted, unless it ends sooner.
+func (c *timeoutContext) revokeDrainTime() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Until(c.deadline) > c.timeout && c.timer.Stop() {
+		c.deadline = time.Now().Add(c.timeout)
+		c.timer.Reset(c.timeout)
+	}
+}
+
 // limitWait returns a context and a deadline that together end a wait with ctx or after
 // delay. A default timeout becomes part of the deadline, which is cheaper to watch.
 func limitWait(ctx context.Context, delay time.Duration) (context.Context, time.Time) {

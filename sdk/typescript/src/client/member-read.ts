@@ -72,7 +72,14 @@ async function readAgreed(network: Network, parent: Scope, configuration: LogCon
       return value;
     };
     const single = encode(MemberReadRequest, { ...request, queries: [{ key, knownVersion: 0 }], maxValueBytes: MAX_VALUE_BYTES });
-    const plan = { endpoints, route: ROUTE, request: single, parse: parseValue, isFinal: () => true };
+    const plan = {
+      endpoints,
+      route: ROUTE,
+      request: single,
+      parse: parseValue,
+      isFinal: () => true,
+      witnessCount: endpoints.length - quorum + 1,
+    };
     return getElement(await nodes.callMany(parent, plan), 0);
   };
   const needsPolicies = agreeing.some(({ records }) => records.some(({ record, endorsement }) => log.needsPolicies(record, endorsement)));

@@ -42,10 +42,9 @@ export class ProgressFollower {
     const { network } = this;
     const group = getElement(network.configuration.aggregatorGroups, 0);
     const neededCount = group.length - getQuorum(group) + 1;
-    const call = { ...this.#buildCall(0), endpoints: network.listAggregators(this.logId), neededCount };
-    const isAnswered = await isFulfilled(
-      scope.run((query) => network.nodes.callMany(query, call), { timeoutMs: network.nodes.roundTrip.extendTimeout(QUERY_TIMEOUT_MS) }),
-    );
+    const timeoutMs = network.nodes.roundTrip.extendTimeout(QUERY_TIMEOUT_MS);
+    const call = { ...this.#buildCall(0), endpoints: network.listAggregators(this.logId), neededCount, maxHedgeDelayMs: timeoutMs / 2 };
+    const isAnswered = await isFulfilled(scope.run((query) => network.nodes.callMany(query, call), { timeoutMs }));
     if (!isAnswered || this.#isConfigurationOld()) await scope.wait(network.refreshState());
   }
 
@@ -59,7 +58,7 @@ export class ProgressFollower {
     if (!isAnswered) await scope.sleep(blockIntervalMs);
     if (!isAnswered || this.#isConfigurationOld()) await scope.wait(network.refreshState());
     // One source could hand out old records, one at a time, for ever.
-    if (performance.now() < this.#comparedAt + network.epochMs) return;
+    if (performance.now() < this.#comparedAt + network.epochMs / 2) return;
     this.#comparedAt = performance.now();
     await this.fetchProgress(scope);
   }

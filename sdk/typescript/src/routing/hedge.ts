@@ -10,6 +10,8 @@ const MIN_BACKOFF_MS = 25;
 const MAX_BACKOFF_MS = 1000;
 /** Bounds the wait for a node that is slow but answers other calls. */
 const MAX_BUSY_WAIT_MS = 1500;
+/** How long progress defers the hedge of a call to the auditors. A faulty one can send padding at any rate. */
+const MIN_TRANSFER_MS = 1000;
 /** How long a replica that refuses with a retry time keeps its client from dialing another. */
 const MAX_OVERLOAD_WAIT_MS = 4000;
 /** How often a waiting call looks for a refund, or for a connection that another call has opened. */
@@ -55,6 +57,8 @@ export interface CallPlan<T> {
   hedgesToAll?: boolean;
   /** The age at which any attempt is late. A call with a deadline needs it, because the provider can inflate the round trip. */
   maxHedgeDelayMs?: number;
+  /** Bounds the nodes that send a large response at once. So many include an honest one. */
+  witnessCount?: number;
   /** Selects the errors after which a node is not tried again (default: refusals). It sees each failed attempt. */
   isFinal?: (error: unknown, endpoint: Endpoint) => boolean;
 }
@@ -88,6 +92,8 @@ interface Target {
   startedAt: number;
   /** When the attempt is late, unless its node answers other calls. */
   dueAt: number;
+  /** When the attempt is late despite its progress. */
+  maxDueAt: number;
 }
 
 function computeBackoff(baseMs: number): number {
@@ -120,7 +126,7 @@ export class HedgedCall<T> {
     private readonly scope: Scope,
     private readonly plan: HedgedPlan<T>,
   ) {
-    this.#targets = plan.endpoints.map((endpoint) => ({ endpoint, state: "unstarted", retryAt: 0, startedAt: 0, dueAt: 0 }));
+    this.#targets = plan.endpoints.map((endpoint) => ({ endpoint, state: "unstarted", retryAt: 0, startedAt: 0, dueAt: 0, maxDueAt: 0 }));
     this.#neededCount = plan.neededCount ?? 1;
   }
 
@@ -194,7 +200,9 @@ export class HedgedCall<T> {
   /** Returns when `target` is late, and marks it if that time has come. */
   #updateLateness(target: Target, now: number): number {
     const silentAt = this.plan.getHealth(target.endpoint).answeredAt + MIN_HEDGE_MARGIN_MS;
-    const dueAt = this.plan.hedgesToAll ? target.dueAt : Math.max(target.dueAt, Math.min(silentAt, target.startedAt + MAX_BUSY_WAIT_MS));
+    const mayContinue = this.plan.replicas ?? this.#listTargets("running", "late").length >= (this.plan.witnessCount ?? Infinity);
+    let dueAt = Math.min(target.dueAt, mayContinue ? Infinity : target.maxDueAt);
+    if (!this.plan.hedgesToAll) dueAt = Math.max(dueAt, Math.min(silentAt, target.startedAt + MAX_BUSY_WAIT_MS));
     const lateAt = Math.min(dueAt, target.startedAt + (this.plan.maxHedgeDelayMs ?? Infinity));
     if (now >= lateAt) target.state = "late";
     if (now >= Math.max(lateAt, silentAt)) this.plan.onSilence(target.endpoint);
@@ -220,7 +228,8 @@ export class HedgedCall<T> {
       replicas.budget.spend(getHealth(target.endpoint), replicas.hasEdges);
     const delayMs = hedgeDelayMs + holdMs;
     const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
-    Object.assign(target, { state: "running", startedAt: now, dueAt });
+    // The delays double, so that a slow link carries few copies.
+    Object.assign(target, { state: "running", startedAt: now, dueAt, maxDueAt: dueAt + Math.max(MIN_TRANSFER_MS, now - this.#startedAt) });
     const recordProgress = (byteCount: number) => {
       if (!this.plan.hedgesToAll) target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE);
     };

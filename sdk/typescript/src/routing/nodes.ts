@@ -264,6 +264,8 @@ export class Nodes {
     const byteCounts = new Map<Endpoint, number>();
     // Only the largest download, of one attempt or of the latest at every node, postpones the timeout. Repeating one does not.
     let maxByteCount = MAX_SMALL_TRANSFER_BYTES;
+    // Nor does any after the needed results, because every further node may be faulty.
+    let missingCount = call.neededCount ?? 1;
     const suspend = (endpoint: Endpoint) => {
       if (!call.holdMs) this.#getHealth(endpoint).suspendedUntil = performance.now() + SUSPENSION_MS;
     };
@@ -278,7 +280,8 @@ export class Nodes {
         const totalBytes = [...byteCounts.set(endpoint, byteCount).values()].reduce((sum, count) => sum + count);
         if (totalBytes * MAX_DOWNLOAD_MS_PER_BYTE >= performance.now() - calledAt) byteCount = totalBytes;
         byteCount = Math.min(byteCount, call.maxResponseBytes ?? Infinity);
-        if (byteCount > maxByteCount) scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
+        if (byteCount > maxByteCount && missingCount > 0)
+          scope.deadline?.recordDownload((byteCount - maxByteCount) * MAX_DOWNLOAD_MS_PER_BYTE);
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
       if (call.beforeAttempt) await call.beforeAttempt();
@@ -296,7 +299,9 @@ export class Nodes {
         if (call.latency && isConnected) call.latency.addSample(durationMs);
         else this.roundTrip.setProvisionalEstimate(durationMs);
       }
-      return call.parse(response, endpoint);
+      const result = await call.parse(response, endpoint);
+      missingCount--;
+      return result;
     };
     const uploading = new Set<Endpoint>();
     // A copy would halve the rate of a slow uplink, so it waits while the node of a running upload answers other requests.
