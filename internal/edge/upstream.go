@@ -57,7 +57,7 @@ func newServerPool(nodes []*routing.Node, maxCallCount int64, options routing.Ba
 // newLargeReadPool takes the roundTrip of small reads, which neither a transfer nor a bucket prolongs.
 func newLargeReadPool(nodes []*routing.Node, roundTrip *routing.RoundTrip, options routing.BalancerOptions, seed *atomic.Uint32) *serverPool {
 	pool := newServerPool(nodes, maxLargeReads, options, seed)
-	pool.downloads = transport.NewDownloadLimiter(maxLargeCalls, func() time.Duration { return roundTrip.ExtendTimeout(stalledReadDelay) })
+	pool.downloads = transport.NewDownloadLimiter(maxLargeCalls, maxLargeCalls, func() time.Duration { return roundTrip.ExtendTimeout(stalledReadDelay) })
 	return pool
 }
 

@@ -27,9 +27,9 @@ type DownloadLimiter struct {
 }
 
 // NewDownloadLimiter admits maxCount operations, besides those that have had no large response within getStallDelay(),
-// which must exceed the round trips of a new connection. At most maxCount of all receive one.
-func NewDownloadLimiter(maxCount int64, getStallDelay func() time.Duration) *DownloadLimiter {
-	return &DownloadLimiter{startSlots: semaphore.NewWeighted(maxCount), responseSlots: semaphore.NewWeighted(maxCount), getStallDelay: getStallDelay}
+// which must exceed the round trips of a new connection. At most maxResponseCount of all receive one.
+func NewDownloadLimiter(maxCount, maxResponseCount int64, getStallDelay func() time.Duration) *DownloadLimiter {
+	return &DownloadLimiter{startSlots: semaphore.NewWeighted(maxCount), responseSlots: semaphore.NewWeighted(maxResponseCount), getStallDelay: getStallDelay}
 }
 
 type downloadContextKey struct{}

@@ -22,7 +22,7 @@ func TestDownloadLimiterBoundsOnlyLargeResponses(t *testing.T) {
 	client, err := transport.NewClient(protocol.Endpoint{URL: server.URL}, transport.ClientOptions{})
 	testutil.RequireNoError(t, err)
 	defer client.Close()
-	limiter := transport.NewDownloadLimiter(1, func() time.Duration { return time.Millisecond })
+	limiter := transport.NewDownloadLimiter(1, 1, func() time.Duration { return time.Millisecond })
 	sendCall := func(ctx context.Context, route string, timeout time.Duration) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()

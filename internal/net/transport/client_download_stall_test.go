@@ -12,7 +12,7 @@ import (
 
 func TestDownloadBehindATransferIsNotStalled(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		limiter := NewDownloadLimiter(2, func() time.Duration { return time.Second })
+		limiter := NewDownloadLimiter(2, 2, func() time.Duration { return time.Second })
 		transferCtx, releaseTransfer, err := limiter.Acquire(t.Context())
 		testutil.RequireNoError(t, err)
 		testutil.RequireNoError(t, admitResponse(transferCtx, bufio.NewReader(strings.NewReader(""))))

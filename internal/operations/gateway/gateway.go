@@ -68,9 +68,10 @@ type Handler struct {
 
 // NewHandler returns a handler that maps the path /KEY to keyPrefix + KEY.
 func NewHandler(reader Client, ledgerID protocol.Hash, keyPrefix string, logger *slog.Logger) *Handler {
+	budget := newMemoryBudget(getMemoryLimit())
 	h := &Handler{
-		client: reader, ledgerID: ledgerID, keyPrefix: keyPrefix, logger: logger, values: newValueCache(maxIdleBytes, maxActiveBytes),
-		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, func() time.Duration { return stalledReadDelay }), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
+		client: reader, ledgerID: ledgerID, keyPrefix: keyPrefix, logger: logger, values: newValueCache(budget.idleBytes, budget.activeBytes),
+		readSlots: transport.NewDownloadLimiter(maxConcurrentReads, budget.largeResponseCount, func() time.Duration { return stalledReadDelay }), waitingSlots: semaphore.NewWeighted(maxWaitingRequests),
 		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	h.reader = sharedReader{read: h.fetchItem, queues: map[string]*readQueue{}}
