@@ -21,7 +21,8 @@ type holderQuery struct {
 	saved, view protocol.TreeHead
 }
 
-// findHolder returns the status that any node proves. Without a view, it fails with errHolderNotSaved for an entry beyond saved.
+// findHolder returns the status that any node proves, which for a skipped version has that of the forced deletion.
+// Without a view, it fails with errHolderNotSaved for an entry beyond saved.
 func (q holderQuery) findHolder(ctx context.Context) (WriteStatus, error) {
 	const minTimeout = DefaultTimeout / 4
 	// The extension leaves half of the caller's time to the read that follows a failure.
@@ -43,7 +44,7 @@ func (q holderQuery) proveHolder(ctx context.Context, holder *routing.Node) (Wri
 		return WriteStatus{}, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, q.Key, q.Version)
 	}
 	status := WriteStatus{
-		Key: q.Key, Version: q.Version, State: WriteSaved, Confirmed: true, ValueHash: write.ValueHash, OperationID: write.OperationID,
+		Key: q.Key, Version: write.Version, State: WriteSaved, Confirmed: true, ValueHash: write.ValueHash, OperationID: write.OperationID,
 		Receipt: WriteReceipt{Log: q.log.ID, Head: q.saved, Index: held.Index, LeafHash: held.Entry.LeafHash()},
 	}
 	if held.Index >= q.saved.Size {

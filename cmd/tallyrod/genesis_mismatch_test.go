@@ -48,3 +48,16 @@ func TestEveryProcessNamesAGenesisMismatch(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteNamesAGenesisMismatchWithoutServers(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.killNodes(deployment.RoleServer)
+	genesis := *c.cluster.Genesis
+	genesis.StartTime = genesis.StartTime.Add(time.Millisecond)
+	c.expectNoError(os.Remove(c.getPath(deployment.GenesisFileName)))
+	c.expectNoError(deployment.CreateFile(c.getPath(deployment.GenesisFileName), &genesis))
+	_, message := c.runWithCode(exitFailure, "value", "put demo/key")
+	c.expectContains(message, "genesis mismatch")
+}

@@ -126,6 +126,11 @@ func runImport(command *cobra.Command, flags *sessionFlags, sourceOptions transf
 	if source.SkippedCount > 0 {
 		printProgress(command, "skipping %d special files", source.SkippedCount)
 	}
+	if !options.DryRun {
+		if err := flags.resolveEarlierWrites(command, sourceOptions.Prefix); err != nil {
+			return fmt.Errorf("nothing was imported: %w", err)
+		}
+	}
 	return flags.runWithNetwork(func(network *client.Network) error {
 		if !isNameUnique {
 			if err := checkRestoreTarget(command, flags.configPath, genesis, source); err != nil {

@@ -5,8 +5,11 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -134,14 +137,50 @@ func describeWrite(write client.WriteStatus) string {
 	return strings.TrimSuffix(fmt.Sprintf("%s version %d (%s): %s: %s", write.Key, write.Version, content, write.State, strings.Join(strings.Fields(write.Reason), " ")), ": ")
 }
 
+// writeOutcomes follows the pending writes of earlier runs, which can leave the outbox during a long run.
+type writeOutcomes struct{ latest sync.Map }
+
+func (o *writeOutcomes) recordState(write client.WriteStatus) {
+	if _, isFollowed := o.latest.Load(write.OperationID); isFollowed {
+		o.latest.Store(write.OperationID, write)
+	}
+}
+
+// resolveEarlierWrites sends the state directory's pending writes, for a command that writes without it.
+// It fails if one under prefix stays pending, because a later run would send it and undo that command.
+func (f *sessionFlags) resolveEarlierWrites(command *cobra.Command, prefix string) error {
+	if _, err := os.Stat(f.getStateDirectory(defaultStateDirectoryName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return f.runSession(command, func(ctx context.Context, c *client.Client) error {
+		ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+		defer cancel()
+		for _, write := range c.ListWrites() {
+			if write.State != client.WritePending || !strings.HasPrefix(write.Key, prefix) {
+				continue
+			}
+			if status, err := c.WaitForWrite(ctx, write, client.WriteReceipted); status.State == client.WritePending {
+				return fmt.Errorf("an earlier write of key %q is pending, and could apply later: %w", write.Key, err)
+			}
+		}
+		return nil
+	})
+}
+
 // resendEarlierWrites announces and sends the pending writes of earlier runs. The
 // returned function reports what became of them, and of any that went to a successor log. earlier are the writes at the start of the run.
-func resendEarlierWrites(command *cobra.Command, c *client.Client, earlier []client.WriteStatus) (reportOutcomes func()) {
+func resendEarlierWrites(command *cobra.Command, c *client.Client, earlier []client.WriteStatus, outcomes *writeOutcomes) (reportOutcomes func()) {
 	pending := slices.DeleteFunc(slices.Clone(earlier), func(write client.WriteStatus) bool { return write.State != client.WritePending })
 	printWrites(command, pending, "sending an earlier run's write of %s", "sending %d writes of an earlier run")
+	for _, write := range pending {
+		outcomes.latest.Store(write.OperationID, write)
+	}
 	c.ResendWritesAndWait(command.Context(), resendTimeout)
 	return func() {
 		current := map[protocol.OperationID]client.WriteStatus{}
+		for _, write := range outcomes.latest.Range {
+			current[write.(client.WriteStatus).OperationID] = write.(client.WriteStatus)
+		}
 		for _, write := range c.ListWrites() {
 			current[write.OperationID] = write
 		}

@@ -34,7 +34,7 @@ func TestWritesThatAProxyHoldsUp(t *testing.T) {
 			d.expectContains(output, ": pending")
 		}
 	}
-	for _, check := range []func(*testDirectory, func(string, ...string)){checkWriteOrder, checkCancellation, checkRepeatedCancellation, checkOversizedWrite, checkRevocationOrder} {
+	for _, check := range []func(*testDirectory, func(string, ...string)){checkWriteOrder, checkCancellation, checkRepeatedCancellation, checkOversizedWrite, checkRevocationOrder, checkImportAfterPendingWrites} {
 		check(d, runBlocked)
 	}
 }
@@ -142,4 +142,15 @@ func checkRevocationOrder(d *testDirectory, runBlocked func(string, ...string)) 
 	d.waitForPendingWrites()
 	_, message := d.runWithCode(exitFailure, "", "get _publishers/bob")
 	d.expectContains(message, "version 3 deleted it")
+}
+
+func checkImportAfterPendingWrites(d *testDirectory, runBlocked func(string, ...string)) {
+	const importArguments = "import site.jsonl --prefix demo/site/ --delete --state-directory importer --wait receipted"
+	d.saveFile("site.jsonl", `{"key": "manifest", "value": "good"}`)
+	d.runCommand(importArguments)
+	runBlocked("bad", "put demo/site/manifest --state-directory importer")
+	_, message := d.runWithCode(0, "", importArguments)
+	d.expectContains(message, "earlier write of demo/site/manifest")
+	d.runWithCode(exitFailure, "", "get demo/unrelated --state-directory importer")
+	d.expectValue("demo/site/manifest", "good")
 }

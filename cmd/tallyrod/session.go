@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 )
 
 const (
@@ -64,18 +65,21 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 	ctx := command.Context()
 	setAwaited, stopNotices := startWaitNotices(command, stateLockDescription)
 	defer stopNotices()
-	c, err := f.openClient(ctx)
+	var outcomes writeOutcomes
+	c, err := f.openClient(ctx, outcomes.recordState)
 	if err != nil {
 		return err
 	}
 	var earlier []client.WriteStatus
 	if f.canResendWrites(command, c) {
 		earlier = c.ListWrites()
-		defer resendEarlierWrites(command, c, earlier)()
+		defer resendEarlierWrites(command, c, earlier, &outcomes)()
 	}
 	setAwaited("a verified answer from the directory's nodes")
 	f.setAwaited = setAwaited
-	err = operate(ctx, c)
+	if err = operate(ctx, c); errors.Is(err, client.ErrUnavailable) {
+		err = errors.Join(findGenesisMismatch(ctx, c), err)
+	}
 	setAwaited("the receipts of an earlier run's writes")
 	waitForRestoredWrites(ctx, c, earlier)
 	setAwaited("the aggregators to acknowledge the attestation")
@@ -91,6 +95,16 @@ func (f *sessionFlags) runSession(command *cobra.Command, operate func(context.C
 		return markUsageError(err)
 	}
 	return cmp.Or(err, c.CheckViolation())
+}
+
+// findGenesisMismatch asks the ledger, because a server that is not ready names no mismatch.
+func findGenesisMismatch(ctx context.Context, c *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
+	defer cancel()
+	if _, err := c.Network().GetAuditStatus(ctx); rpc.IsGenesisMismatch(err) {
+		return err
+	}
+	return nil
 }
 
 // canResendWrites checks for a violation on behalf of an inspection, whose client does not.
@@ -144,14 +158,14 @@ func (f *sessionFlags) newAttestationSaver(command *cobra.Command) func(source *
 	}
 }
 
-func (f *sessionFlags) openClient(ctx context.Context) (*client.Client, error) {
+func (f *sessionFlags) openClient(ctx context.Context, onWriteState func(client.WriteStatus)) (*client.Client, error) {
 	config, err := f.loadConfig()
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, stateLockTimeout)
 	defer cancel()
-	options := client.Options{ManualAttestation: !f.isLongRunning, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation || f.isInspection}
+	options := client.Options{ManualAttestation: !f.isLongRunning, ManualResend: true, ContinueAfterViolation: f.continueAfterViolation || f.isInspection, OnWriteState: onWriteState}
 	if f.isLongRunning {
 		options.RetainedOperations = longRunningRetainedOperations
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -71,6 +72,8 @@ func showWriteStatus(command *cobra.Command, flags *sessionFlags, key string, ve
 	})
 	if err != nil {
 		return err
+	} else if status.Version != version {
+		return fmt.Errorf("%w: key %q has no version %d, because the forced deletion of version %d has skipped it", client.ErrNotFound, key, version, status.Version)
 	}
 	return printWriteStatus(command, status)
 }

@@ -66,7 +66,7 @@ If the entries after the cursor are pruned or migrated, the command fails instea
 			}
 		}
 		_, stopNotices := startWaitNotices(command, stateLockDescription+"; each watch needs its own --state-directory")
-		c, err := flags.openClient(command.Context())
+		c, err := flags.openClient(command.Context(), nil)
 		if stopNotices(); err != nil {
 			return err
 		}

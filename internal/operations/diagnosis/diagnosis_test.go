@@ -64,6 +64,11 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"dropped writes": {
 			late, editValidators(7, func(status *ValidatorStatus) { status.WriteAgeSlots = 130 }), "The ledger takes no writes: no verdict for 60 s", "the validators",
 		},
+		"no quorum of validators": {onTime, func(o *Observation) {
+			stopNodes(o.Validators[:3])
+			o.Audit.TipHeight += 2
+		}, "The ledger has stalled", "the validators"},
+		"validators that only the observer cannot reach": {onTime, func(o *Observation) { stopNodes(o.Validators[:3]) }, "A validator is down", "still taking attestations"},
 		"no blocks": {onTime, editValidators(7, func(status *ValidatorStatus) { status.Slot = 156 }), "The ledger has stalled: no verdict for 60 s", "the validators"},
 		"two aggregators down": {
 			late, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:2]) }, "Too few aggregators run: no verdict for 60 s", "60 s for bundles",

@@ -10,6 +10,9 @@ import (
 // maxClockLagSlots is the lead of the ledger on a clock that skew can explain.
 const maxClockLagSlots = 4
 
+// maxObservationSkewBlocks is the lead of the tip beyond the confirmation depth that two reads at different times can explain.
+const maxObservationSkewBlocks = 1
+
 func isValidatorReady(status *ValidatorStatus) bool { return !status.Recovering }
 
 // getMedian returns the median over the ready validators, so that a faulty or lagging one decides nothing.
@@ -43,6 +46,8 @@ func (d *Diagnosis) checkLedger(o *Observation) {
 		d.addProblemf(ledgerUnreachable, "%s; reading the ledger needs %d that agree", d.Validators, witnessCount)
 	case len(writable) < witnessCount:
 		d.addProblemf(ledgerRefusesWrites, "%s", d.Validators)
+	case len(ready) < o.Genesis.GetValidatorQuorum() && o.Audit.TipHeight > o.Audit.FinalHeight+depth+maxObservationSkewBlocks:
+		d.addProblemf(ledgerStalled, "%s; finality needs %d", d.Validators, o.Genesis.GetValidatorQuorum())
 	case o.getTipAgeSlots() > 2*depth:
 		d.addProblemf(ledgerStalled, "no block for %d s, since height %d", o.convertToSeconds(o.getTipAgeSlots()), o.Audit.TipHeight)
 	case o.Audit.TipHeight > o.Audit.FinalHeight+3*depth:
