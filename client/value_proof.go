@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/contract"
+	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -71,7 +72,7 @@ func (c *Client) GetWithProof(ctx context.Context, key string) (item Item, encod
 	return item, encodedProof, nil
 }
 
-// waitForConsistentVerdict sets the verdict and the descriptor of proof, and returns the audited head, which has at least size entries.
+// waitForConsistentVerdict sets the verdict, the progress and the descriptor of proof, and returns the audited head, which has at least size entries.
 func (c *Client) waitForConsistentVerdict(ctx context.Context, logID protocol.Hash, size uint64, proof *verify.ValueProof) (audited protocol.TreeHead, err error) {
 	genesis := c.network.genesis
 	var log *contract.LogState
@@ -101,8 +102,22 @@ func (c *Client) waitForConsistentVerdict(ctx context.Context, logID protocol.Ha
 		}
 		if err == nil && record.Verdict.Outcome == protocol.Consistent {
 			proof.Verdict, proof.Receipt.Descriptor = *verdict, log.Descriptor()
-			return record.Verdict.Audited, nil
+			proof.Progress, err = fetchNextProgress(ctx, ledger, verdict.Index)
+			return record.Verdict.Audited, err
 		}
 	}
 	return audited, cmp.Or(err, ErrNotFinal)
+}
+
+// fetchNextProgress returns the Progress record that the contract emits after the verdicts of one log in one block, of which one is at verdictIndex.
+func fetchNextProgress(ctx context.Context, ledger *rpc.Client, verdictIndex uint64) (protocol.RecordProof, error) {
+	for index := verdictIndex + 1; ; index++ {
+		var record protocol.Record
+		proof, err := ledger.GetRecordProof(ctx, index)
+		if err != nil {
+			return protocol.RecordProof{}, err
+		} else if err := wire.Decode(proof.Record, &record); err != nil || record.Progress != nil {
+			return *proof, err
+		}
+	}
 }

@@ -13,7 +13,7 @@ import (
 // valueProofMagic starts the file of a ValueProof, which is binary so that it is small.
 const valueProofMagic = "tallyrod value proof\n"
 
-// ValueProof shows that a record was current after Anchor became final, in a log that a final verdict calls consistent.
+// ValueProof shows that a record was current after Anchor became final, in a saved log that a final verdict calls consistent.
 type ValueProof struct {
 	// Anchor is in the nonce of the read. Its votes cannot be predicted, unlike the hash of an empty block (journal/stapled-proofs.md).
 	Anchor protocol.FinalityProof
@@ -23,6 +23,8 @@ type ValueProof struct {
 	// Receipt has the read, and its link to the audited log of Verdict.
 	Receipt OperationReceipt
 	Verdict protocol.RecordProof
+	// Progress shows that the read is saved. A verdict also covers the entries that follow a withheld owner policy or deletion, which are not.
+	Progress protocol.RecordProof
 }
 
 // Code implements wire.Message.
@@ -32,7 +34,10 @@ func (p *ValueProof) Code(c *wire.Codec) {
 	p.Salt.Code(c)
 	wire.Optional(c, &p.View)
 	p.Receipt.Code(c)
-	p.Verdict.Code(c)
+	if p.Verdict.Code(c); c.Decoding() && !c.HasInput() {
+		c.Failf("it has no progress record, so it does not show that the value is saved; run 'tallyrod get --proof' with this release")
+	}
+	p.Progress.Code(c)
 }
 
 // ComputeNonceSalt returns the salt of protocol.DeriveNonce for the read.
@@ -83,13 +88,17 @@ func CheckValue(genesis *protocol.Genesis, data []byte, key string, value []byte
 }
 
 func (p *ValueProof) verify(genesis *protocol.Genesis) (*protocol.Verdict, error) {
-	var record protocol.Record
-	if err := errors.Join(p.Anchor.Verify(genesis, nil), p.Verdict.Verify(genesis, nil)); err != nil {
+	var record, progress protocol.Record
+	if err := errors.Join(p.Anchor.Verify(genesis, nil), p.Verdict.Verify(genesis, nil), p.Progress.Verify(genesis, nil)); err != nil {
 		return nil, fmt.Errorf("a block is not final on this ledger: %w", err)
 	}
 	log, observation := protocol.NewLog(p.Receipt.Descriptor, nil), &p.Receipt.Observation
 	if wire.Decode(p.Verdict.Record, &record) != nil || record.Verdict == nil || record.Verdict.Outcome != protocol.Consistent || record.Log != log.ID {
 		return nil, fmt.Errorf("the record is not a consistent verdict on log %s", log.ID)
+	}
+	// The saved and the audited head are commitments of one log, so the audit proof links the read to both.
+	if wire.Decode(p.Progress.Record, &progress) != nil || progress.Progress == nil || progress.Log != log.ID || progress.Progress.Saved.Size < observation.Checkpoint.Size {
+		return nil, fmt.Errorf("no progress record shows that log %s has saved the read at size %d", log.ID, observation.Checkpoint.Size)
 	}
 	if _, err := log.VerifyObservation(observation); err != nil {
 		return nil, fmt.Errorf("the server did not sign the read: %w", err)

@@ -24,7 +24,7 @@ func TestCommittedVectorsAreCurrent(t *testing.T) {
 		{"signatures", buildSignatureVectors()}, {"keys", buildKeyVectors()}, {"ranges", buildRangeVectors()},
 		{"reads", buildReadVectors()}, {"writes", buildWriteVectors()}, {"attestations", buildAttestationVectors()},
 		{"observations", buildObservationVectors()}, {"evidence", buildEvidenceVectors()},
-		{"genesisFiles", buildGenesisVectors()}, {"verdictFiles", buildVerdictFileVectors()}, {"contractStates", buildContractStateVectors()},
+		{"genesisFiles", buildGenesisVectors()}, {"verdictFiles", buildVerdictFileVectors()}, {"valueProofs", buildValueProofVectors()}, {"contractStates", buildContractStateVectors()},
 		{"confirmations", buildConfirmationVectors()}, {"reportAnswers", buildReportAnswerVectors()}, {"logStatuses", buildLogStatusVectors()},
 		{"relayedAcknowledgments", buildRelayedAcknowledgmentVectors()}, {"relayedBoundaries", buildRelayedBoundaryVectors()},
 		{"confirmedReads", buildConfirmedReadVectors()}, {"paddedReads", buildPaddedReadVectors()}, {"coveringEpochs", buildCoveringEpochVectors()},

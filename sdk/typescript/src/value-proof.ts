@@ -20,7 +20,7 @@ export interface ExpectedValue {
   maxAgeMs: number;
 }
 
-/** A value that was current at or after `currentAt`, by the validators' clocks, in a log that the verdict of `epoch` calls consistent. */
+/** A value that was current at or after `currentAt`, by the validators' clocks, in a saved log that the verdict of `epoch` calls consistent. */
 export interface ProvenValue {
   version: number;
   signer: Hex;
@@ -47,11 +47,13 @@ async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value
     observation: Observation,
     auditProof: optional(RangeProof),
     verdictProof: RecordProof,
+    progressProof: RecordProof,
   });
   const proof = decode(versioned(ValueProof), content.subarray(MAGIC.length));
   const { anchor, observation, auditProof } = proof;
   await verifyFinality(genesis, anchor);
   await verifyRecordProof(genesis, proof.verdictProof);
+  await verifyRecordProof(genesis, proof.progressProof);
   const log = new Log(proof.descriptor);
   const { log: logId, verdict } = decode(LedgerRecord, hexToBytes(proof.verdictProof.record));
   check(verdict?.outcome === "consistent" && verdict.audited && logId === log.id, "the record is not a consistent verdict on the log");
@@ -60,6 +62,9 @@ async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value
   check(observation.read?.nonce === nonce, "the nonce of the read does not contain the final block");
   const { size, root } = observation.checkpoint;
   check(auditProof && new ProvenRanges(auditProof, verdict.audited).getPrefixRoot(size) === root, "the read is not in the audited log");
+  // A verdict also covers the entries that follow a withheld owner policy or deletion, which are not saved.
+  const { log: progressLogId, progress } = decode(LedgerRecord, hexToBytes(proof.progressProof.record));
+  check(progress && progressLogId === log.id && progress.saved.size >= size, "no progress record shows that the read is saved");
 
   const record = getObservedRecord(observation);
   check(observation.key === key, `the proof is for key ${JSON.stringify(observation.key)}`);

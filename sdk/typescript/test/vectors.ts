@@ -46,6 +46,7 @@ interface Vectors {
   evidence: MessageVector[];
   genesisFiles: (DocumentVector & { id: Hex })[];
   verdictFiles: (DocumentVector & { name: string; genesisIndex: number; isValid: boolean; toleratedFaultCount: number })[];
+  valueProofs: { name: string; content: Hex; isValid: boolean }[];
   confirmations: (MessageVector & { view: TreeHead })[];
   reportAnswers: (MessageVector & { report: Hex })[];
   logStatuses: (MessageVector & { status: unknown; comparisons: number[] })[];

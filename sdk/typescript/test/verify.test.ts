@@ -1,7 +1,8 @@
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
-import { hasCode, parseGenesis, verifyVerdictFile } from "../src/index.js";
+import { hasCode, parseGenesis, verifyValueProof, verifyVerdictFile } from "../src/index.js";
+import { hexToBytes } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { isContainer } from "../src/protocol/json.js";
 import { type DocumentVector, genesisFiles, vectors } from "./vectors.js";
@@ -48,6 +49,14 @@ test("verdict files are judged as by the Go code", async () => {
     assert.equal(await isAccepted(() => verify(vector.text)), vector.isValid, vector.name);
     if (vector.isValid) assert.equal((await verify(vector.text)).toleratedFaultCount, vector.toleratedFaultCount, vector.name);
     await assertSameEdits(vector, verify);
+  }
+});
+
+test("a value proof needs a saved read", async () => {
+  const expected = { key: "key", value: new TextEncoder().encode("value"), maxAgeMs: Infinity };
+  for (const { name, content, isValid } of vectors.valueProofs) {
+    const verification = verifyValueProof(getElement(genesisFiles, 0), hexToBytes(content), expected);
+    await (isValid ? verification : assert.rejects(verification, { code: "invalid" }, name));
   }
 });
 
