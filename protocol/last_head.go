@@ -34,6 +34,8 @@ type RetireResponse struct {
 	Deletions []PendingDeletion
 	// IsUncertain says that the signer has not caught up with its peers since its start, so that an old disk may have cost it a confirmed write.
 	IsUncertain bool
+	// PolicyWithheldSize, unless it is 0, says that the signer's log lacks the final owner policy. It has cosigned no larger head, and served no later record.
+	PolicyWithheldSize uint64
 }
 
 // Code implements wire.Message.
@@ -42,13 +44,21 @@ func (r *RetireResponse) Code(c *wire.Codec) {
 	r.codeTrailer(c)
 }
 
-// codeTrailer codes no byte if both fields are zero.
+// codeTrailer has two parts. It codes no byte for the last ones if their fields are zero.
 func (r *RetireResponse) codeTrailer(c *wire.Codec) {
-	if len(r.Deletions) > 0 || r.IsUncertain || c.HasInput() {
-		wire.List(c, &r.Deletions, maxRetiredDeletions)
-		if c.Bool(&r.IsUncertain); len(r.Deletions) == 0 && !r.IsUncertain {
-			c.Failf("trailer of a last head is present but empty")
-		}
+	hasSecondPart := func() bool { return r.PolicyWithheldSize > 0 }
+	hasFirstPart := func() bool { return len(r.Deletions) > 0 || r.IsUncertain || hasSecondPart() }
+	if !hasFirstPart() && !c.HasInput() {
+		return
+	}
+	wire.List(c, &r.Deletions, maxRetiredDeletions)
+	c.Bool(&r.IsUncertain)
+	codesSecondPart := hasSecondPart() || c.HasInput()
+	if codesSecondPart {
+		c.Uint(&r.PolicyWithheldSize)
+	}
+	if !hasFirstPart() || codesSecondPart != hasSecondPart() {
+		c.Failf("a part of the trailer of a last head is present but empty")
 	}
 }
 

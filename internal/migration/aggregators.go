@@ -182,7 +182,7 @@ func setMemberHead(heads *wait.Value[[]memberHead], configurations []protocol.Lo
 // fetchConfirmed returns the branches beyond the saved head of log that hold every write that may have been confirmed, and those of storedHeads.
 // With ErrNoQuorum, it returns the branches that it has.
 func (m *migration) fetchConfirmed(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []memberHead, storedHeads ...protocol.TreeHead) ([]rankedBranch, error) {
-	branches, problems := fetchBranches(ctx, network, log.Progress.Saved, slices.Concat(storedHeads, listTreeHeads(lastHeads)))
+	branches, problems := fetchBranches(ctx, network, log, log.Progress.Saved, lastHeads, storedHeads...)
 	ranked := rankBranches(branches, problems, log.Configurations, lastHeads)
 	for _, stored := range storedHeads {
 		if index := slices.IndexFunc(branches, func(b branch) bool { return b.contains(stored) }); index >= 0 {

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -61,14 +63,14 @@ type rankedBranch struct {
 }
 
 // fetchBranch returns the entries of head from index start on, from the nodes that have them.
-func fetchBranch(ctx context.Context, failover mirror.Failover, start uint64, head protocol.TreeHead) (branch, error) {
+func fetchBranch(ctx context.Context, failover mirror.Failover, log *protocol.Log, start uint64, head protocol.TreeHead) (branch, error) {
 	if head.Size-start > follow.MaxUnsavedRecords {
 		return nil, fmt.Errorf("it has %d entries from index %d; the limit is %d", head.Size-start, start, follow.MaxUnsavedRecords)
 	}
 	var pages branch
 	err := failover.Run(ctx, func(source *mirror.PacedSource) error {
 		for start < head.Size {
-			page, err := fetchBranchPage(source.Source, start, head)
+			page, err := fetchBranchPage(source.Source, log, start, head)
 			if err != nil {
 				return follow.SourceError{Err: err}
 			}
@@ -83,13 +85,15 @@ func fetchBranch(ctx context.Context, failover mirror.Failover, start uint64, he
 	return pages, nil
 }
 
-// fetchBranchPage returns at least one entry from index start on that is proven to be under head.
-func fetchBranchPage(source follow.Source, start uint64, head protocol.TreeHead) (*follow.Page, error) {
+// fetchBranchPage returns at least one entry from index start on that is proven to be under head, and that the server has signed.
+func fetchBranchPage(source follow.Source, log *protocol.Log, start uint64, head protocol.TreeHead) (*follow.Page, error) {
 	var response api.Page
 	if err := source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: protocol.EntriesRequest{Start: start}, AcceptsProposal: true}, &response); err != nil {
 		return nil, err
 	} else if len(response.Entries) == 0 {
 		return nil, fmt.Errorf("it has no entry at index %d", start)
+	} else if err := log.VerifyProposal(response.GetProposal()); err != nil {
+		return nil, fmt.Errorf("its entries from index %d: %w", start, err)
 	}
 	response.Values = nil
 	page, err := follow.NewProposedPage(start, response)
@@ -106,21 +110,71 @@ func fetchBranchPage(source follow.Source, start uint64, head protocol.TreeHead)
 	return page, err
 }
 
-// fetchBranches returns the entries from saved up to each of heads, the longest branch first. A confirmed
-// write is on one log with saved, so a head that does not extend saved adds none. It also returns the heads that no node can serve.
-func fetchBranches(ctx context.Context, network *follow.Network, saved protocol.TreeHead, heads []protocol.TreeHead) (branches []branch, problems map[protocol.TreeHead]error) {
-	problems = map[protocol.TreeHead]error{}
-	for _, head := range slices.SortedFunc(slices.Values(heads), func(left, right protocol.TreeHead) int { return cmp.Compare(right.Size, left.Size) }) {
-		if head.Size <= saved.Size || slices.ContainsFunc(branches, func(known branch) bool { return known.contains(head) }) {
-			continue
+// The last heads of any quorum have every confirmed write. A longer one may be a faulty member's, so it gets maxSurplusEntries
+// beyond that quorum, and surplusTimeout plus twice the time that the quorum took.
+const (
+	maxSurplusEntries = 1 << 16
+	surplusTimeout    = 10 * time.Second
+)
+
+// branchDownload fetches the entries beyond start of several heads.
+type branchDownload struct {
+	failover mirror.Failover
+	log      *protocol.Log
+	start    protocol.TreeHead
+	// branches has the longest first, and none that another contains.
+	branches []branch
+	problems map[protocol.TreeHead]error
+}
+
+// fetchHead adds the branch of head or its problem. A confirmed write is on one log with start, so a head that does not extend start adds none.
+func (d *branchDownload) fetchHead(ctx context.Context, head protocol.TreeHead) {
+	if head.Size <= d.start.Size || d.problems[head] != nil || slices.ContainsFunc(d.branches, func(known branch) bool { return known.contains(head) }) {
+		return
+	}
+	if pages, err := fetchBranch(ctx, d.failover, d.log, d.start.Size, head); err != nil {
+		d.problems[head] = err
+	} else if d.start.Size == 0 || pages.contains(d.start) {
+		d.branches = append(slices.DeleteFunc(d.branches, func(known branch) bool { return pages.contains(known[len(known)-1].End) }), pages)
+		slices.SortStableFunc(d.branches, func(left, right branch) int { return cmp.Compare(right.getSize(), left.getSize()) })
+	}
+}
+
+// fetchBranches returns the entries from start up to each of lastHeads and storedHeads, and the heads that it did not get.
+func fetchBranches(
+	ctx context.Context, network *follow.Network, log *contract.LogState, start protocol.TreeHead, lastHeads []memberHead, storedHeads ...protocol.TreeHead,
+) ([]branch, map[protocol.TreeHead]error) {
+	d := &branchDownload{failover: mirror.Failover{Network: network}, log: protocol.NewLog(log.Descriptor(), nil), start: start, problems: map[protocol.TreeHead]error{}}
+	ascending := slices.SortedStableFunc(slices.Values(lastHeads), func(left, right memberHead) int { return cmp.Compare(left.Head.Size, right.Head.Size) })
+	startTime, quorumCount := time.Now(), 0
+	lacksQuorum := func() bool {
+		usable := slices.DeleteFunc(slices.Clone(ascending[:quorumCount]), func(last memberHead) bool { return d.problems[last.Head] != nil })
+		return quorumCount < len(ascending) && !hasQuorum(log.Configurations, usable)
+	}
+	for lacksQuorum() {
+		for lacksQuorum() {
+			quorumCount++
 		}
-		if pages, err := fetchBranch(ctx, mirror.Failover{Network: network}, saved.Size, head); err != nil {
-			problems[head] = err
-		} else if saved.Size == 0 || pages.contains(saved) {
-			branches = append(branches, pages)
+		for _, last := range slices.Backward(ascending[:quorumCount]) { // The longest usually contains the others.
+			d.fetchHead(ctx, last.Head)
 		}
 	}
-	return branches, problems
+	for _, head := range storedHeads {
+		d.fetchHead(ctx, head)
+	}
+	maxSize, timeout := start.Size+maxSurplusEntries, surplusTimeout+2*time.Since(startTime)
+	if len(d.branches) > 0 {
+		maxSize = d.branches[0].getSize() + maxSurplusEntries
+	}
+	for _, last := range ascending[quorumCount:] {
+		if last.Head.Size > maxSize {
+			d.problems[last.Head] = fmt.Errorf("the last head of size %d has over %d entries beyond those of a quorum", last.Head.Size, maxSurplusEntries)
+		}
+		headCtx, cancel := context.WithTimeout(ctx, timeout)
+		d.fetchHead(headCtx, last.Head)
+		cancel()
+	}
+	return d.branches, d.problems
 }
 
 // findConfirmableSize returns the size of the longest prefix of b that group may have confirmed. Of its 2f+1 cosigners, f+1 are

@@ -22,7 +22,7 @@ func (s *replayedState) listPreferredWrites(b rankedBranch) (map[protocol.Hash]*
 	writes, overlay, stored := map[protocol.Hash]*protocol.Write{}, s.Clone(), s.base.Store.GetStatus().Head
 	extendsState := stored.Size <= s.saved.Size || b.contains(stored)
 	return writes, b.visitRange(0, b.preferredSize, func(page *follow.Page) error {
-		return overlay.ApplyPage(page, func(index uint64, write *protocol.Write, violation string) {
+		return overlay.ApplyPage(s.dropWrites(page, nil, func(uint64, *protocol.Write, Outcome) {}), func(index uint64, write *protocol.Write, violation string) {
 			if violation == "" || index < stored.Size || !extendsState {
 				writes[write.Hash()] = write
 			}

@@ -37,7 +37,7 @@ func TestMigrationDropsPutsAfterAWithheldRevocation(t *testing.T) {
 			}
 		}
 		state := newReplayedState(base, base.GetHead())
-		state.withheldSizes = findWithheldSizes(configurations, responses)
+		state.exclusions = newExclusions(configurations, responses, nil)
 		expectNoError(t, state.replayUnsaved([]rankedBranch{{branch{page}, page.End.Size}}))
 		expectNoError(t, state.applyPendingDeletions(responses))
 		for key, isExpected := range map[string]bool{revocation.Key: false, "thief/late": keepsLateWrites, "thief/confirmed": !keepsLateWrites, "other": true} {

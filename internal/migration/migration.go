@@ -80,6 +80,8 @@ type migration struct {
 	retirement protocol.Transaction
 	// configurations is the latest result of Remote.FetchConfigurations.
 	configurations []protocol.LogConfiguration
+	// exclusions follows from the last heads.
+	exclusions exclusions
 }
 
 // Run migrates to successor, a deployment from [deployment.CreateSuccessor]. A rerun resumes it.
@@ -213,9 +215,12 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	if !hasQuorum(log.Configurations, lastHeads) && !m.WithoutAggregators {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
+	m.exclusions = newExclusions(log.Configurations, responses, m.remote.GetFinalState().LatestLog().GetSignedPolicy())
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
-		state.withheldSizes = findWithheldSizes(log.Configurations, responses)
+		if state.exclusions = m.exclusions; m.mayStoreExcludedWrites(state) {
+			m.Mirror.Logger.Warn("the nodes retain only a state beyond the saved head, which may have writes that a withheld owner policy or deletion forbids; check the records of the replaced or revoked keys")
+		}
 		state, err = replayWithValues(ctx, network, state, branches)
 	}
 	if err == nil {

@@ -18,11 +18,12 @@ func (m *migration) collectApprovals(request owner.Request) ([]protocol.Approval
 	return owner.CollectApprovals(m.RequestDirectory, request)
 }
 
-// OutcomeUnauthorized is a record whose authority came from an owner policy that the ledger never had. It was never confirmed. The key is deleted.
+// OutcomeUnauthorized was never confirmed, and is a write of a replaced owner key or an owner policy that the ledger never had. The key keeps its
+// earlier record. Without an index, it is a listed record that needs such a policy, and the key is deleted because no node has the earlier state.
 const OutcomeUnauthorized Outcome = "unauthorized"
 
 // installPolicy gives the state the ledger's owner policy, which may be nil. The old provider may have refused
-// its record, or have stored the policies of a thief of the previous roots. ownerKey deletes what those have authorized.
+// its record, or have stored the policies of a thief of the previous roots. If only a listing with those is left, ownerKey deletes what they have authorized.
 func (s *replayedState) installPolicy(policy *protocol.SignedPolicy, ownerKey *protocol.PrivateKey) error {
 	log, err := s.GetActiveLog()
 	if err != nil {

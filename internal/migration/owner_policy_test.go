@@ -6,9 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
-	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -61,26 +59,4 @@ func TestMigrationReplacesAPolicyThatTheLedgerNeverHad(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The members replay the put although they cosign nothing, and their last heads do not say where the policy became due.
-func TestMigrationDropsPutsOfTheReplacedKeyAfterAWithheldPolicy(t *testing.T) {
-	log, ledgerID := protocoltest.NewLog(), protocoltest.NewGenesis(1).ID()
-	activation := log.NewActivation(ledgerID)
-	log.SignBoundWrite(activation, protocoltest.NewKey("owner"))
-	log.AppendWrite(activation)
-	log.Log = log.Activate(activation)
-	base := newBase(t, log)
-	log.AppendWrite(log.NewWrite("owner", "late", []byte{}))
-	page, err := follow.NewPage(base.GetHead().Size, listEntries(log, base.GetHead().Size))
-	expectNoError(t, err)
-
-	state := newReplayedState(base, base.GetHead())
-	expectNoError(t, state.replayUnsaved([]rankedBranch{{branch{page}, page.End.Size}}))
-	expectNoError(t, state.installPolicy(protocoltest.NewPolicy(ledgerID, log.Log, 1), protocoltest.NewKey("online1")))
-	record, err := state.ReadRecord("late")
-	if expectNoError(t, err); record != nil && !record.Tombstone {
-		err = fmt.Errorf("the successor has version %d of the replaced key's unconfirmed put; expected no record", record.Version)
-	}
-	testutil.ExpectFailure(t, err)
 }

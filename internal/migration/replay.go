@@ -58,8 +58,7 @@ type replayedState struct {
 	conflicts map[string]uint64
 	// unconfirmedKeys are those whose record is a write that was never confirmed. The replay skips such puts of droppedKeys.
 	unconfirmedKeys, droppedKeys map[string]bool
-	// withheldSizes is the result of findWithheldSizes.
-	withheldSizes map[string]uint64
+	exclusions                   exclusions
 	// hasAllValues spares completeValues a second pass over every value.
 	hasAllValues bool
 	// isTrial says that the log is not retired yet.
@@ -95,7 +94,7 @@ func (s *replayedState) replaySaved(ctx context.Context, network *follow.Network
 		if s.saved.Size-held.Size > mirror.MaxReplayedBacklog {
 			return follow.SourceErrorf("the mirror has %d of %d saved entries, and no node provided the next with its value", held.Size, s.saved.Size)
 		}
-		missing, err := fetchBranch(ctx, mirror.Failover{Network: network, HasAlternative: true}, held.Size, s.saved)
+		missing, err := fetchBranch(ctx, mirror.Failover{Network: network, HasAlternative: true}, s.base.Log, held.Size, s.saved)
 		if err != nil {
 			return fmt.Errorf("the mirror has %d of %d saved entries, and %w", held.Size, s.saved.Size, err)
 		} else if !missing.contains(held) {
@@ -132,7 +131,7 @@ func (s *replayedState) replayUnsaved(branches []rankedBranch) (err error) {
 func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
 	previousWrites := map[string]protocol.Hash{}
 	return func(page *follow.Page) error {
-		return s.ApplyBranchPage(s.dropWrites(page, s.droppedKeys), previousWrites, func(index uint64, write *protocol.Write, violation string) {
+		return s.ApplyBranchPage(s.dropWrites(page, s.droppedKeys, s.addDroppedWrite), previousWrites, func(index uint64, write *protocol.Write, violation string) {
 			if s.addLaterWrite(index, write, violation); violation == "" {
 				s.unconfirmedKeys[write.Key] = true
 			}
@@ -140,22 +139,32 @@ func (s *replayedState) newUnconfirmedReplay() func(*follow.Page) error {
 	}
 }
 
-// dropWrites returns page with empty entries in place of the puts of droppedKeys, and of the writes behind a withheld deletion.
-func (s *replayedState) dropWrites(page *follow.Page, droppedKeys map[string]bool) *follow.Page {
-	if len(droppedKeys)+len(s.withheldSizes) == 0 {
-		return page
-	}
+// dropWrites returns page with empty entries in place of the puts of droppedKeys and of the excluded writes, which it passes to visit.
+func (s *replayedState) dropWrites(page *follow.Page, droppedKeys map[string]bool, visit func(index uint64, write *protocol.Write, outcome Outcome)) *follow.Page {
 	kept := *page
 	kept.Entries = slices.Clone(page.Entries)
 	for offset, write := range follow.DecodeWrites(page.Entries) {
-		if write != nil && ((!write.Tombstone && droppedKeys[write.Key]) || s.isWithheld(page.Start.Size+uint64(offset), write)) {
-			if kept.Entries[offset] = nil; !s.listed[write.Hash()] {
-				s.addLaterWrite(page.Start.Size+uint64(offset), write, "")
-				s.laterWrites[len(s.laterWrites)-1].Outcome = OutcomeDropped
-			}
+		index := page.Start.Size + uint64(offset)
+		if write == nil || index < s.saved.Size {
+			continue
+		}
+		outcome := s.exclusions.findOutcome(index, write)
+		if outcome == "" && !write.Tombstone && droppedKeys[write.Key] {
+			outcome = OutcomeDropped
+		}
+		if outcome != "" {
+			kept.Entries[offset] = nil
+			visit(index, write, outcome)
 		}
 	}
 	return &kept
+}
+
+func (s *replayedState) addDroppedWrite(index uint64, write *protocol.Write, outcome Outcome) {
+	if !s.listed[write.Hash()] {
+		s.addLaterWrite(index, write, "")
+		s.laterWrites[len(s.laterWrites)-1].Outcome = outcome
+	}
 }
 
 func (s *replayedState) markListed(page *follow.Page) error {
@@ -168,7 +177,7 @@ func (s *replayedState) markListed(page *follow.Page) error {
 }
 
 func (s *replayedState) replayPage(page *follow.Page) error {
-	return s.ApplyPage(s.dropWrites(page, nil), s.addLaterWrite)
+	return s.ApplyPage(s.dropWrites(page, nil, s.addDroppedWrite), s.addLaterWrite)
 }
 
 func (s *replayedState) addLaterWrite(index uint64, write *protocol.Write, violation string) {

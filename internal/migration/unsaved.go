@@ -20,6 +20,14 @@ func (m *migration) fetchUnsaved(
 	ctx context.Context, network *follow.Network, base *mirror.Mirror, log *contract.LogState, lastHeads []memberHead, signedSize uint64,
 ) (*replayedState, []rankedBranch, error) {
 	state, err := m.replaySaved(ctx, network, base, log, signedSize)
+	if err == nil && m.mayStoreExcludedWrites(state) { // A listing has neither the positions of its records nor those that they replaced.
+		if err = base.LoadSavedRecords(ctx, m.remote, log); err == nil {
+			state, err = m.replaySaved(ctx, network, base, log, signedSize)
+		} else if follow.IsSourceError(err) {
+			m.Mirror.Logger.Warn("no aggregator lists the saved state", "error", err)
+			err = nil
+		}
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -54,6 +62,12 @@ func (m *migration) fetchUnsaved(
 	return state, branches, nil
 }
 
+// mayStoreExcludedWrites reports whether the store of state is a listing beyond the saved head that may have such a write.
+func (m *migration) mayStoreExcludedWrites(state *replayedState) bool {
+	log, err := state.base.Store.GetActiveLog() // The replay reports an error of the store.
+	return err == nil && state.base.Store.Size() > state.saved.Size && m.exclusions.mayExcludeBelow(state.base.Store.Size(), log.GetPolicy())
+}
+
 // fetchRetained is fetchConfirmed. If that fails, it omits the entries below stored. A last head then counts only if it is a
 // prefix or an extension of stored, so that the store and the returned branches have all its writes.
 func (m *migration) fetchRetained(ctx context.Context, network *follow.Network, log *contract.LogState, lastHeads []memberHead, stored protocol.TreeHead) ([]rankedBranch, error) {
@@ -61,7 +75,7 @@ func (m *migration) fetchRetained(ctx context.Context, network *follow.Network, 
 		return ranked, err
 	}
 	heads := slices.DeleteFunc(listTreeHeads(lastHeads), func(head protocol.TreeHead) bool { return head.Size <= log.Progress.Saved.Size })
-	branches, problems := fetchBranches(ctx, network, stored, heads)
+	branches, problems := fetchBranches(ctx, network, log, stored, lastHeads)
 	for _, head := range heads {
 		isOnLog, err := slices.ContainsFunc(branches, func(b branch) bool { return b.contains(head) }), problems[head]
 		if head.Size <= stored.Size {

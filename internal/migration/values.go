@@ -52,14 +52,19 @@ func (s *replayedState) fetchMissingValues(ctx context.Context, network *follow.
 		d.unavailableErr = nil
 		if err := d.fetchEntries(source); err != nil {
 			return err
-		} else if err := d.fetchRecords(source); err != nil || d.remainingCount == 0 {
+		} else if err := d.fetchRecords(source); err != nil || d.isComplete() {
 			return err
-		} else if err := d.fetchSavedRecords(source); err != nil || d.remainingCount == 0 {
+		} else if err := d.fetchSavedRecords(source); err != nil || d.isComplete() {
 			return err
 		}
 		return cmp.Or(d.unavailableErr, follow.SourceErrorf("it lacks %d values", d.remainingCount))
 	})
 	return slices.DeleteFunc(d.missing, func(value missingValue) bool { return value.isFetched }), err
+}
+
+// isComplete ignores the superseded values in a trial. The log still takes writes then, and no listing has a replaced value.
+func (d *valueDownload) isComplete() bool {
+	return d.remainingCount == 0 || (d.state.isTrial && !slices.ContainsFunc(d.missing, func(value missingValue) bool { return !value.isFetched && !value.isSuperseded }))
 }
 
 func compareKeyHash(value missingValue, keyHash protocol.Hash) int {
@@ -132,7 +137,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 	var listedThrough protocol.Hash
 	for index := range d.missing {
 		missing := &d.missing[index]
-		if missing.isFetched || compareKeyHash(*missing, listedThrough) <= 0 {
+		if missing.isFetched || (missing.isSuperseded && d.state.isTrial) || compareKeyHash(*missing, listedThrough) <= 0 {
 			continue
 		}
 		var page protocol.RecordsResponse
@@ -155,7 +160,7 @@ func (d *valueDownload) fetchRecords(source *mirror.PacedSource) error {
 func (d *valueDownload) fetchSavedRecords(source *mirror.PacedSource) error {
 	for index := range d.missing {
 		missing := &d.missing[index]
-		if missing.isFetched || !missing.isSuperseded {
+		if missing.isFetched || !missing.isSuperseded || d.state.isTrial {
 			continue
 		}
 		var page protocol.RecordsResponse
@@ -237,7 +242,7 @@ func (m *migration) completeValues(ctx context.Context, network *follow.Network,
 		return err
 	}
 	if state.isTrial && !slices.ContainsFunc(remaining, func(value missingValue) bool { return !value.isSuperseded }) {
-		return nil // The log still takes writes, and the nodes have dropped the replaced values.
+		return nil // The last source has failed after it showed that.
 	}
 	if !m.WithoutAggregators && !includesQuorums(m.configurations, incomplete.Answered) {
 		return fmt.Errorf("%w whether they have %d values that the mirror lacks:\n%w", ErrNoQuorum, len(remaining), err)

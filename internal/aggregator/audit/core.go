@@ -191,6 +191,7 @@ func (c *Core) Tick(nowMillis uint64) {
 	c.updateConfirmations()
 	c.updateDeletions()
 	c.updateCatchUp()
+	c.recordPolicyLogSize()
 	c.requestLastConfirmation()
 }
 

@@ -27,7 +27,7 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 	for index, key := range keys {
 		if registrationKey, _ := protocol.GetRegistrationKey(key); deletedKeys[key] || deletedKeys[registrationKey] {
 			claims[index].Kind = protocol.ClaimDeletionPending
-		} else if isPolicyWithheld && records[index].LogSize > c.policy.logSize { // The replaced online key may have written it.
+		} else if isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize) { // The replaced online key may have written it.
 			claims[index].Kind = protocol.ClaimUnavailable
 		} else {
 			claims[index] = c.claimRecord(records[index], confirmedSize)

@@ -11,10 +11,8 @@ import (
 // It is durable, because after a restart the ledger's state may be any old one, from another node or from a stored takeover proof.
 type finalPolicy struct {
 	signed *protocol.SignedPolicy
-	// logSize is that of the log when the policy arrived.
+	// logSize is that of the log when the policy arrived, or 0 until that log has what this node may have cosigned with an earlier disk.
 	logSize uint64
-	// dueMillis is when the log must have it. One from the disk is due at once.
-	dueMillis uint64 `sample:"-"`
 }
 
 // Code implements wire.Message.
@@ -32,9 +30,34 @@ func (p *finalPolicy) getSequence() uint64 {
 
 func (c *Core) recordFinalPolicy() {
 	if signed := c.final.GetSignedPolicy(); signed != nil && signed.Sequence > c.policy.getSequence() {
-		c.policy = finalPolicy{signed: signed, logSize: c.log.Size, dueMillis: c.nowMillis + ForcedDelayMillis}
+		c.policy = finalPolicy{signed: signed}
 		c.putValue(string(kindPolicy), &c.policy)
 	}
+	c.recordPolicyLogSize()
+}
+
+func (c *Core) recordPolicyLogSize() {
+	if c.policy.signed != nil && c.policy.logSize == 0 && c.hasCaughtUp && c.log.Size > 0 {
+		c.policy.logSize = c.getLastHead().Size
+		c.putValue(string(kindPolicy), &c.policy)
+	}
+}
+
+// getPolicyWithheldSize returns RetireResponse.PolicyWithheldSize.
+func (c *Core) getPolicyWithheldSize() uint64 {
+	if c.policy.logSize == 0 || c.findPolicySuspension() == "" || c.lacksRetainedHead() {
+		return 0
+	}
+	// A log that has the final policy below an unknown one was cosigned until the latter.
+	record, _, err := c.config.Log.ReadRecord(protocol.FormatPolicyKey(c.policy.getSequence()))
+	if stored := protocol.DecodePolicy(record); !c.checkLogError(err) || (stored != nil && bytes.Equal(stored.Statement(), c.policy.signed.Statement())) {
+		return 0
+	}
+	size := max(c.policy.logSize, c.findConfirmedPrefixSize())
+	if last := c.GetLastCosignature(); last != nil { // A prefix of entry format 1 has no policy to wait for.
+		size = max(size, last.Head.Size)
+	}
+	return size
 }
 
 // findPolicySuspension compares the log's owner policy with the ledger's. It may see later entries than c.log has, but no fewer.
@@ -46,7 +69,7 @@ func (c *Core) findPolicySuspension() Suspension {
 	switch stored, sequence := log.GetPolicy(), c.policy.getSequence(); {
 	case stored.Sequence > sequence, stored.Sequence == sequence && sequence > 0 && !bytes.Equal(stored.Statement(), c.policy.signed.Statement()):
 		return SuspensionUnknownPolicy
-	case stored.Sequence+1 == sequence && c.nowMillis >= c.policy.dueMillis: // The ledger keeps no earlier one for a server to store.
+	case stored.Sequence < sequence: // Any delay would confirm the writes of the replaced key.
 		return SuspensionPolicyWithheld
 	}
 	return ""

@@ -7,6 +7,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 func (l *memoryLog) GetActiveLog() (*protocol.Log, error) {
@@ -90,8 +91,8 @@ func TestWithheldPolicySuspendsEveryMemberUntilTheLogHasIt(t *testing.T) {
 	c := newFormat2Cluster(t)
 	policy := c.finalizePolicy()
 	writeKey(c.server, "by the replaced key", "value")
-	c.runCosignedBlocks(8, true)
-	c.requireCosignature(c.members[0], 0)
+	c.advanceTime(1)
+	c.requireSuspension(c.members[0], audit.SuspensionPolicyWithheld)
 	c.runCosignedBlocks(2, true)
 	c.startMember(c.members[1])
 	c.runCosignedBlocks(2, true)
@@ -106,6 +107,54 @@ func TestWithheldPolicySuspendsEveryMemberUntilTheLogHasIt(t *testing.T) {
 	c.runCosignedBlocks(1, true)
 	for _, m := range c.members {
 		c.requireCosignature(m, 0)
+	}
+}
+
+// Whoever has the signed file can post the second policy, although the log lacks the first.
+func TestSecondWithheldPolicyDoesNotEndTheSuspension(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.finalizePolicy()
+	c.submitTransaction("owner", protocol.Transaction{Policy: protocoltest.NewPolicy(c.genesis.ID(), c.identity, 2)})
+	for c.getState(c.finalHeight).GetOwnerPolicy().Sequence < 2 {
+		c.runCosignedBlocks(1, true)
+	}
+	c.requireSuspension(c.members[0], audit.SuspensionPolicyWithheld)
+}
+
+// retireUnderPolicy returns the last head of m for a retirement that the roots of the first policy have approved.
+func (c *cluster) retireUnderPolicy(m *member) *protocol.RetireResponse {
+	transaction := protocol.Transaction{Ledger: c.genesis.ID(), Log: c.identity.ID, Retire: new(protocol.Retirement)}
+	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(1), protocoltest.ListRoots(1)...)
+	response, err := m.core.Retire(transaction.Seal(c.genesis.ID(), c.identity.ID, protocoltest.NewKey("online1")))
+	c.requireNoError(err)
+	decoded := new(protocol.RetireResponse)
+	c.requireNoError(wire.Decode(wire.Encode(response), decoded))
+	c.requireNoError(decoded.VerifySigner(c.genesis.ID(), c.identity, m.key.Public()))
+	return decoded
+}
+
+func TestLastHeadStatesTheSizeFromWhichThePolicyWasWithheld(t *testing.T) {
+	c := newFormat2Cluster(t)
+	policy := c.finalizePolicy()
+	cosignedSize, stolenSize := c.members[0].core.GetLastCosignature().Head.Size, writeKey(c.server, "by the replaced key", "value").Size-1
+	c.runCosignedBlocks(2, true)
+	c.startMember(c.members[0])
+	c.members[1].disk, c.members[1].log = map[string][]byte{}, new(memoryLog)
+	c.startMember(c.members[1])
+	c.runCosignedBlocks(3, true)
+	if size := c.retireUnderPolicy(c.members[0]).PolicyWithheldSize; size < cosignedSize || size >= stolenSize {
+		t.Errorf("a restarted member states size %d; expected %d to below %d", size, cosignedSize, stolenSize)
+	}
+	if size := c.retireUnderPolicy(c.members[1]).PolicyWithheldSize; size < cosignedSize {
+		t.Errorf("a member with a new disk states size %d; expected at least %d, which it has cosigned", size, cosignedSize)
+	}
+	c.appendPolicy(policy)
+	c.runCosignedBlocks(1, true)
+	c.retireUnderPolicy(c.members[2])
+	c.appendPolicy(protocoltest.NewPolicy(c.genesis.ID(), c.identity, 2)) // The ledger never has it.
+	c.runCosignedBlocks(1, true)
+	if size := c.retireUnderPolicy(c.members[2]).PolicyWithheldSize; size != 0 {
+		t.Errorf("a member that has cosigned the policy states size %d; expected none", size)
 	}
 }
 

@@ -47,7 +47,7 @@ func (c *Core) Retire(sealed []byte) (*protocol.RetireResponse, error) {
 		membership = &Membership{Cosigners: protocol.NewCosigners(c.ledgerID, c.config.Identity, c.final.ConfigurationAt(c.header.epoch))}
 	}
 	c.refreshLog()
-	response := &protocol.RetireResponse{Deletions: c.ListUnconfirmedDeletions(), IsUncertain: c.isLastHeadUncertain()}
+	response := &protocol.RetireResponse{Deletions: c.ListUnconfirmedDeletions(), IsUncertain: c.isLastHeadUncertain(), PolicyWithheldSize: c.getPolicyWithheldSize()}
 	response.Head = c.getLastHead()
 	membership.SignRetireResponse(response, membership.Member, c.config.Key)
 	return response, c.err

@@ -67,6 +67,17 @@ func (m *Mirror) LoadVerifiedRecords(ctx context.Context, remote *Remote, log *c
 	return m.loadRecords(ctx, remote, log, false)
 }
 
+// LoadSavedRecords is LoadVerifiedRecords for the state at exactly the saved head of log.
+func (m *Mirror) LoadSavedRecords(ctx context.Context, remote *Remote, log *contract.LogState) error {
+	if err := m.openRecoveryCopy(); err != nil {
+		return err
+	} else if err := remote.loadSavedState(ctx, remote.newListing(log, m.recovery.Store), follow.SourceErrorf("the latest state is not saved")); err != nil {
+		return err
+	}
+	m.logCopy = m.recovery
+	return m.openPending()
+}
+
 func (m *Mirror) loadRecords(ctx context.Context, remote *Remote, log *contract.LogState, trustsProvider bool) error {
 	if err := m.openRecoveryCopy(); err != nil {
 		return err

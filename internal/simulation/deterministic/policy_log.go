@@ -50,7 +50,7 @@ func (l *policyLog) GetActiveLog() (*protocol.Log, error) {
 // checkPolicy takes each result of Cosign.
 func (a *aggregator) checkPolicy(cosignature *protocol.Cosignature) {
 	w, l := a.world, &a.policies
-	if w.identity.HasFormat2() && l.lacksLastPolicy() && w.nowMillis >= l.finalMillis+audit.ForcedDelayMillis && a.startMillis <= l.finalMillis {
+	if w.identity.HasFormat2() && l.lacksLastPolicy() && w.nowMillis > l.finalMillis && a.startMillis <= l.finalMillis {
 		if w.countEvent("withheld owner policy"); cosignature != nil {
 			w.failf(Suspension, "%s cosigns a log that has lacked the final owner policy for %d ms", a.name, w.nowMillis-l.finalMillis)
 		}
