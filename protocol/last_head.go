@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/tallyrod/tallyrod/protocol/wire"
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
 
 // RouteRetire gives an aggregator the owner's retirement of the log.
 const RouteRetire = "/v1/retire" // a sealed Transaction with Retire, RetireResponse
@@ -12,17 +16,16 @@ type LastHead Cosignature
 // Code implements wire.Message.
 func (h *LastHead) Code(c *wire.Codec) { (*Cosignature)(h).Code(c) }
 
-// maxRetiredDeletions exceeds what a member holds from its clients and from all peers.
-const maxRetiredDeletions = 1 << 14
-
 // PendingDeletion is a forced deletion that a member holds.
 type PendingDeletion struct {
 	Write
 	// WithheldSize, unless it is 0, is the size of the member's log when the deletion became overdue. It has cosigned no larger head.
 	WithheldSize uint64
+	// RecordVersion is the argument of Write.TargetsRecord.
+	RecordVersion uint64 `sample:"-"`
 }
 
-// Code implements wire.Message.
+// Code implements wire.Message. The RecordVersion is in the second part of the trailer.
 func (d *PendingDeletion) Code(c *wire.Codec) {
 	d.Write.Code(c)
 	c.Uint(&d.WithheldSize)
@@ -46,16 +49,21 @@ func (r *RetireResponse) Code(c *wire.Codec) {
 
 // codeTrailer has two parts. It codes no byte for the last ones if their fields are zero.
 func (r *RetireResponse) codeTrailer(c *wire.Codec) {
-	hasSecondPart := func() bool { return r.PolicyWithheldSize > 0 }
+	hasSecondPart := func() bool {
+		return r.PolicyWithheldSize > 0 || slices.ContainsFunc(r.Deletions, func(deletion PendingDeletion) bool { return deletion.RecordVersion > 0 })
+	}
 	hasFirstPart := func() bool { return len(r.Deletions) > 0 || r.IsUncertain || hasSecondPart() }
 	if !hasFirstPart() && !c.HasInput() {
 		return
 	}
-	wire.List(c, &r.Deletions, maxRetiredDeletions)
+	wire.List(c, &r.Deletions, MaxHeldDeletions)
 	c.Bool(&r.IsUncertain)
 	codesSecondPart := hasSecondPart() || c.HasInput()
 	if codesSecondPart {
 		c.Uint(&r.PolicyWithheldSize)
+		for index := range r.Deletions {
+			c.Uint(&r.Deletions[index].RecordVersion)
+		}
 	}
 	if !hasFirstPart() || codesSecondPart != hasSecondPart() {
 		c.Failf("a part of the trailer of a last head is present but empty")

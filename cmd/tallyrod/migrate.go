@@ -113,7 +113,10 @@ func printMigration(command *cobra.Command, successor *deployment.Deployment, ke
 		counts[migration.OutcomeReplayed], counts[migration.OutcomeInvalid], counts[migration.OutcomeDropped], counts[migration.OutcomeValueMissing], counts[migration.OutcomeConflict],
 		counts[migration.OutcomeForced], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
 	if count := counts[migration.OutcomeUnauthorized]; count > 0 {
-		lines = append(lines, fmt.Sprintf("The old log had an owner policy that the ledger never had. The %d keys that were written under it are deleted.", count))
+		lines = append(lines, fmt.Sprintf("%d unconfirmed writes of a replaced owner key, or under an owner policy that the ledger never had, are left out as %q.", count, migration.OutcomeUnauthorized))
+	}
+	if count := counts[migration.OutcomeVoided]; count > 0 {
+		lines = append(lines, fmt.Sprintf("%d deletions or revocations are %q, because their key was replaced first. Their records remain; delete those that a thief did not request.", count, migration.OutcomeVoided))
 	}
 	state := "registered"
 	if !isRegistered {

@@ -11,8 +11,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// maxForceCalls bounds the requests that wait for the core, so that they cannot delay its other steps.
-const maxForceCalls = 64
+// Bounds on the requests that wait for the core, so that they cannot delay its other steps.
+const (
+	maxForceCalls           = 64
+	maxVoidedDeletionsCalls = 4
+)
 
 // ReadRecord implements audit.Log.
 func (l *replayedLog) ReadRecord(key string) (*protocol.Write, *protocol.Log, error) {
@@ -37,6 +40,22 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 		return err
 	})
 	return response, err
+}
+
+func (a *aggregator) handleVoidedDeletions(_ context.Context, request *protocol.VoidedDeletionsRequest) (wire.Message, error) {
+	if request.Log != a.identity.ID {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "this aggregator audits log %s; requested log %s", a.identity.ID, request.Log)
+	}
+	var membership *audit.Membership
+	response := new(protocol.VoidedDeletionsResponse)
+	if err := a.receiptQueue.runInSharedStep(a, func(core *audit.Core) (err error) {
+		membership, response.Deletions, err = core.ListVoidedDeletions(request)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	membership.SignVoidedDeletions(request, response, a.node.Key)
+	return response, nil
 }
 
 // withheldDeletionCollector has one series, whose label lets an alert name the key.

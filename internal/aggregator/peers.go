@@ -186,8 +186,8 @@ func (a *aggregator) pollPeer(ctx context.Context, peer protocol.Endpoint) {
 
 // receiveSummary returns after a pause that keeps a faulty peer's summaries within peerBytesPerSecond.
 func (a *aggregator) receiveSummary(peer protocol.PublicKey, summary *audit.Summary) {
-	const viewBytes = 100
-	pause := time.Duration(len(summary.Views)) * viewBytes * time.Second / peerBytesPerSecond
+	const viewBytes, deletionBytes = 100, 200
+	pause := time.Duration(len(summary.Views)*viewBytes+len(summary.Backlog)*deletionBytes) * time.Second / peerBytesPerSecond
 	var err error
 	if summary.Views, err = audit.ListUnmatchedViews(a.log, a.identity, summary.Views); err == nil {
 		a.step(func(core *audit.Core) { core.ReceiveSummary(peer, summary) })

@@ -50,6 +50,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteReport, maxUploadBytes, a.intake.newReportHandler())
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteForce, maxQueryBytes, handleWire(maxForceCalls, a.handleForce))
+	server.Handle(protocol.RouteVoidedDeletions, maxQueryBytes, handleWire(maxVoidedDeletionsCalls, a.handleVoidedDeletions))
 	server.Handle(protocol.RouteBoundary, maxQueryBytes, handleWire(maxSigningCalls, a.handleBoundary))
 	server.Handle(protocol.RouteEpoch, 0, a.handleEpoch)
 	server.Handle(protocol.RouteReceipts, maxUploadBytes, handleWire(maxUploadCalls, a.intake.handleReceipts))

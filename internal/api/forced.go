@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// MaxForcedDeletions bounds the forced deletions in a message, and those that a member holds from its clients or from one peer.
+	// MaxForcedDeletions bounds the forced deletions that a member offers to the servers and its peers at once.
 	MaxForcedDeletions = 256
-	// ForcedSlotDuration is the least time for which a deletion counts toward the latter, which makes that a limit of the rate too.
-	ForcedSlotDuration = 4 * time.Second
+	// ForcedSlotDuration is the least time for which an offer counts toward that bound, which makes it a limit of the rate too.
+	ForcedSlotDuration = time.Second
 )
 
 // CodeDeletions codes the first MaxForcedDeletions of deletions.

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -44,6 +45,41 @@ func TestMigrationDropsPutsAfterAWithheldRevocation(t *testing.T) {
 			if record, err := state.ReadRecord(key); err != nil || (record != nil && !record.Tombstone) != isExpected {
 				t.Errorf("with %d members, key %q has record %+v and error %v; expected a value: %t", statingCount, key, record, err, isExpected)
 			}
+		}
+	}
+}
+
+func TestMigrationAppliesOrListsAVoidedDeletion(t *testing.T) {
+	saved := newFormat2Log()
+	saved.AppendWrite(saved.NewWrite("honest", "honest/rewritten", []byte("saved")))
+	var pending []protocol.PendingDeletion
+	for _, signed := range [][2]string{{"honest", "honest/key"}, {"honest", "honest/rewritten"}, {"owner", "manifest"}} {
+		deletion := saved.NewWrite(signed[0], signed[1], nil)
+		deletion.Version, deletion.IsForced = 1000, true
+		saved.SignWrite(deletion, protocoltest.NewKey(signed[0]))
+		pending = append(pending, protocol.PendingDeletion{Write: *deletion, RecordVersion: 1})
+	}
+	log := forkWithWrite(forkWithWrite(saved, "owner", protocol.RegistrationPrefix+"honest", nil), "owner", "honest/rewritten", []byte("later"))
+	policy := protocoltest.NewPolicy(protocoltest.NewGenesis(1).ID(), saved.Log, 1)
+
+	// One member and the revoked key could have made up the deletions afterwards.
+	for holderCount, expected := range map[int]struct {
+		value      string
+		voidedKeys []string
+	}{1: {"saved", nil}, 2: {"", []string{"manifest"}}} {
+		responses := listResponses(log, holderCount, protocol.RetireResponse{Deletions: pending})
+		state := migrateUnsaved(t, saved, log, responses, policy)
+		expectNoError(t, state.applyPendingDeletions(responses))
+		expectNoError(t, state.applyVoidedDeletions([]protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, responses, protocoltest.NewKey("online1")))
+		expectValues(t, state, log, map[string]string{"honest/key": expected.value, "honest/rewritten": "later", "manifest": "genuine"})
+		var voidedKeys []string
+		for _, later := range state.laterWrites {
+			if later.Outcome == OutcomeVoided {
+				voidedKeys = append(voidedKeys, later.Key)
+			}
+		}
+		if !slices.Equal(voidedKeys, expected.voidedKeys) {
+			t.Errorf("with %d holders, the voided keys are %q; expected %q", holderCount, voidedKeys, expected.voidedKeys)
 		}
 	}
 }

@@ -232,6 +232,9 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	if err == nil {
 		err = state.applyPendingDeletions(responses)
 	}
+	if err == nil {
+		err = state.applyVoidedDeletions(log.Configurations, responses, m.OwnerKey)
+	}
 	if err != nil {
 		return nil, errors.Join(err, errors.Join(problems...))
 	}

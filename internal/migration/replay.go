@@ -31,11 +31,13 @@ const (
 	OutcomeConflict Outcome = "conflict"
 	// OutcomeForced is a forced deletion that the aggregators held and the log lacked. It is in the successor's initial state.
 	OutcomeForced Outcome = "forced"
+	// OutcomeVoided is a forced deletion of a replaced signer, which may have been a thief. The successor has the record, whose version is listed.
+	OutcomeVoided Outcome = "voided"
 )
 
 // LaterWrite is a write after the state in the mirror's store.
 type LaterWrite struct {
-	// Index is the position in the old log. It is nil for a record of the store whose value is missing, and with OutcomeForced.
+	// Index is the position in the old log. It is nil for a record of the store whose value is missing, and with OutcomeForced and OutcomeVoided.
 	Index     *uint64       `json:"index,omitempty"`
 	Key       string        `json:"key"`
 	Version   uint64        `json:"version"`

@@ -26,9 +26,12 @@ func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []proto
 	if len(deletions) == 0 || r.ledger.checkRetirement(true) != nil {
 		return
 	}
-	memberCount := f.getStatus().MemberCount
+	var policy *protocol.SignedPolicy
+	if view := r.ledger.view.Load(); view != nil {
+		policy = view.final.GetSignedPolicy()
+	}
 	f.forcer.mutex.Lock()
-	selected := f.forcer.core.SelectDeletions(time.Since(f.startTime), member, memberCount, deletions)
+	selected := f.forcer.core.SelectDeletions(time.Since(f.startTime), member, policy, deletions)
 	f.forcer.mutex.Unlock()
 	selected = slices.DeleteFunc(selected, func(deletion protocol.Write) bool { return r.node.FilterWrite(&deletion) != nil })
 	if writes := forcing.ListSignedWrites(r.log, selected); len(writes) > 0 {

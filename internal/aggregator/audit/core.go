@@ -258,6 +258,8 @@ type Status struct {
 	// ForcedDeletionCount counts those that the log lacks, and WithheldKey is that of the oldest that is due.
 	ForcedDeletionCount int    `json:"forced_deletions,omitempty"`
 	WithheldKey         string `json:"withheld_key,omitempty"`
+	// VoidedDeletionCount counts those whose signer was replaced before they applied.
+	VoidedDeletionCount int `json:"voided_deletions,omitempty"`
 }
 
 // GetStatus returns the current status.
@@ -265,7 +267,8 @@ func (c *Core) GetStatus() Status {
 	status := Status{
 		IsRecovered: c.isRecovered, AcknowledgmentEpoch: c.header.epoch, OpenViewCount: len(c.views), OverflowEpochCount: len(c.segments),
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
-		ActiveSequence: c.handover.sequence, ForcedDeletionCount: len(c.forced.valid), WithheldKey: c.findDueKey(), IsCatchingUp: c.newDisk.isCatchingUp,
+		ActiveSequence: c.handover.sequence, ForcedDeletionCount: c.countDeletions(deletionValid), WithheldKey: c.findDueKey(), IsCatchingUp: c.newDisk.isCatchingUp,
+		VoidedDeletionCount: c.countDeletions(deletionVoided),
 	}
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis

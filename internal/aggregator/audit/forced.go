@@ -3,41 +3,69 @@ package audit
 import (
 	"slices"
 
-	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
-	// ForcedDelayMillis is how long the log may lack a forced deletion while this node cosigns.
-	ForcedDelayMillis = 5000
-	// maxGrowthGapMillis bounds the time that one growth of the log counts against the server.
-	maxGrowthGapMillis = 1000
-	// forcedProbeIntervalMillis separates the reads that make an idle server stream, and so receive the deletions.
-	forcedProbeIntervalMillis = 500
-	// deletionsPerMillisecond limits the share of the core's time that checking them takes.
+	// deletionsPerMillisecond limits the share of the core's time that checking the offered deletions takes.
 	deletionsPerMillisecond = 16
+	// The others are checked in turn, sweepBatchSize in each sweepIntervalMillis.
+	sweepBatchSize      = 64
+	sweepIntervalMillis = 50
+	// maxChecksPerQuery bounds the time of a step that answers a VoidedDeletionsRequest.
+	maxChecksPerQuery = 256
 )
 
-// pendingDeletion is a forced deletion that no confirmed head is known to have made invalid.
-type pendingDeletion struct {
+// deletionState is what a pending deletion means for the log at its last check.
+type deletionState uint8
+
+const (
+	// deletionEarly is unchecked, or invalid in a log that is shorter than one in which it was valid.
+	deletionEarly deletionState = iota
+	// deletionValid is the only state that suspends or accuses, because the server can apply no other.
+	deletionValid
+	// deletionVoided has a signer that was replaced before it applied. It fails the reads of its key until that record changes.
+	deletionVoided
+	// deletionObsolete has applied in either form, or its record has changed. A confirmed head ends it.
+	deletionObsolete
+	deletionDropped
+)
+
+// HeldDeletion is a forced deletion, with the version of its key's record while it was last valid.
+type HeldDeletion struct {
 	protocol.Write
+	RecordVersion uint64
+}
+
+// Code implements wire.Message.
+func (d *HeldDeletion) Code(c *wire.Codec) {
+	d.Write.Code(c)
+	c.Uint(&d.RecordVersion)
+}
+
+// pendingDeletion is a forced deletion that no confirmed head is known to have made obsolete.
+type pendingDeletion struct {
+	HeldDeletion
 	// source is the peer that sent it, or zero for a client.
 	source protocol.PublicKey
 	// minSize is that of a log in which it was valid. A shorter log may only be too early for it.
 	minSize uint64
 	// withheldSize, unless it is 0, is the log's size when it became due. This node has cosigned no larger head since.
 	withheldSize uint64
+	// isQueued says that its clocks have not started, because the servers have not been offered it. Any other from the disk is due at once.
+	isQueued bool
 
-	dueMillis uint64 `sample:"-"`
+	state deletionState `sample:"-"`
+	// checkedSize is that of the log at the check that has set state.
+	checkedSize uint64 `sample:"-"`
+	// obsoleteHead is, in deletionObsolete, a head of the log from which on it has been so.
+	obsoleteHead protocol.TreeHead `sample:"-"`
+	dueMillis    uint64            `sample:"-"`
 	// withheldMillis is the time in which the server has extended the log without it.
 	withheldMillis uint64 `sample:"-"`
-	isValid        bool   `sample:"-"`
-	// invalidHead is zero, or a head of the log from which on it has been invalid.
-	invalidHead protocol.TreeHead `sample:"-"`
-	// slotExpiryMillis is the earliest end of its share of the limits, which it keeps after isDropped is set.
+	// slotExpiryMillis is 0, or the earliest end of its slot among the offers.
 	slotExpiryMillis uint64 `sample:"-"`
-	isDropped        bool   `sample:"-"`
 }
 
 // Code implements wire.Message.
@@ -45,76 +73,149 @@ func (d *pendingDeletion) Code(c *wire.Codec) {
 	d.Write.Code(c)
 	d.source.Code(c)
 	c.Uint(&d.minSize)
-	c.Uint(&d.withheldSize)
+	if c.Uint(&d.withheldSize); !c.Decoding() || c.HasInput() { // The fourth release stored no more.
+		c.Uint(&d.RecordVersion)
+		c.Bool(&d.isQueued)
+	}
 }
+
+func (d *pendingDeletion) isOffered() bool { return d.state == deletionValid && !d.isQueued }
 
 func (d *pendingDeletion) makeKey() string { return makeKey(kindDeletion, 0, d.Hash()) }
 
 // forcedDeletions is a member's state of the deletions that the server must apply (journal/forced-deletions.md).
 type forcedDeletions struct {
-	// pending is in order of arrival.
+	// pending is in order of arrival. byKey and usage, by source, follow from it.
 	pending []*pendingDeletion
-	// valid has those that are valid at the log's head. It is replaced, never modified.
-	valid []protocol.Write
+	byKey   map[string][]*pendingDeletion
+	usage   map[protocol.PublicKey]*quota
+	offers  offers
+	// recovered has what the peers held when this node started or took over.
+	recovered map[protocol.PublicKey]*recoveredDeletions
 	// minReadSize is 0, or a size at which the log had made the latest due deletion invalid. A smaller view may lack that deletion.
 	minReadSize uint64
 	// peerMinReadSize is the largest that a peer has claimed since the start.
 	peerMinReadSize uint64
-	// checkedLog is the log at the last check.
-	checkedLog                                     LogStatus
-	growthMillis, nextCheckMillis, nextProbeMillis uint64
+	// checkedLog is the log at the last check of the offers.
+	checkedLog LogStatus
+	// sweepIndex is that of the next of pending to check, and unsweptCount how many remain since the log's last change.
+	sweepIndex, unsweptCount         int
+	nextCheckMillis, nextSweepMillis uint64
 }
 
 // Code implements wire.Message. Each pending deletion has its own key.
 func (f *forcedDeletions) Code(c *wire.Codec) { c.Uint(&f.minReadSize) }
 
-func (f *forcedDeletions) contains(deletion *protocol.Write) bool {
-	return slices.ContainsFunc(f.pending, func(held *pendingDeletion) bool { return !held.isDropped && held.Write == *deletion })
-}
-
-// hasSlot applies the limits of one source, so that a faulty peer takes nothing from the clients, and a publisher nothing from the owner.
-func (f *forcedDeletions) hasSlot(deletion *protocol.Write, source protocol.PublicKey) bool {
-	registrationKey, _ := protocol.GetRegistrationKey(deletion.Key)
-	var sourceCount, publishersCount, publisherCount int
-	for _, held := range f.pending {
-		if held.source != source {
-			continue
-		}
-		if sourceCount++; held.RegistrationVersion > 0 {
-			publishersCount++
-			if heldKey, _ := protocol.GetRegistrationKey(held.Key); heldKey == registrationKey {
-				publisherCount++
-			}
+func (f *forcedDeletions) findPending(deletion *protocol.Write) *pendingDeletion {
+	for _, held := range f.byKey[deletion.Key] {
+		if held.Write == *deletion {
+			return held
 		}
 	}
-	return sourceCount < api.MaxForcedDeletions &&
-		(deletion.RegistrationVersion == 0 || (publishersCount < api.MaxForcedDeletions*3/4 && publisherCount < api.MaxForcedDeletions/4))
+	return nil
 }
 
-// ListForcedDeletions returns the pending deletions that are valid at the log's head, oldest first. The caller must not modify them.
-func (c *Core) ListForcedDeletions() []protocol.Write { return c.forced.valid }
+func (f *forcedDeletions) addPending(added *pendingDeletion) {
+	if f.byKey == nil {
+		f.byKey, f.usage = map[string][]*pendingDeletion{}, map[protocol.PublicKey]*quota{}
+	}
+	if f.usage[added.source] == nil {
+		f.usage[added.source] = new(quota)
+	}
+	f.pending, f.byKey[added.Key] = append(f.pending, added), append(f.byKey[added.Key], added)
+	f.usage[added.source].addUsage(&added.Write, weighDeletion(&added.Write))
+}
 
-// readKeyState also returns the transition rule for a forced deletion of key.
-func (c *Core) readKeyState(key string) (protocol.KeyState, func(protocol.Write) error) {
-	record, log, err := c.config.Log.ReadRecord(key)
-	var registration *protocol.Write
+func (c *Core) restoreDeletion(stored []byte) error {
+	held := new(pendingDeletion)
+	err := wire.Decode(stored, protocol.WithVersion(held))
+	if err == nil {
+		c.forced.addPending(held)
+	}
+	return err
+}
+
+func (c *Core) putDeletion(held *pendingDeletion) { c.putValue(held.makeKey(), held) }
+
+// addDeletion takes one whose state is set.
+func (c *Core) addDeletion(added *pendingDeletion) {
+	added.minSize, added.checkedSize = c.log.Size, c.log.Size
+	c.forced.addPending(added)
+	c.offerDeletion(added)
+	c.putDeletion(added)
+}
+
+// dropDeletion leaves held in forcedDeletions.pending until the end of updateDeletions.
+func (c *Core) dropDeletion(held *pendingDeletion) {
+	forced := &c.forced
+	if forced.byKey[held.Key] = slices.DeleteFunc(forced.byKey[held.Key], func(other *pendingDeletion) bool { return other == held }); len(forced.byKey[held.Key]) == 0 {
+		delete(forced.byKey, held.Key)
+	}
+	forced.usage[held.source].addUsage(&held.Write, -weighDeletion(&held.Write))
+	held.state = deletionDropped
+	c.effects.Writes.DeleteKey(held.makeKey())
+}
+
+// keyRecords is what the transition rule needs for one key.
+type keyRecords struct {
+	record, registration *protocol.Write
+	log                  *protocol.Log
+}
+
+func (c *Core) readKeyRecords(key string) (read keyRecords) {
+	var err error
+	read.record, read.log, err = c.config.Log.ReadRecord(key)
 	if registrationKey, isDelegable := protocol.GetRegistrationKey(key); isDelegable && err == nil {
-		registration, _, err = c.config.Log.ReadRecord(registrationKey)
+		read.registration, _, err = c.config.Log.ReadRecord(registrationKey)
 	}
 	if !c.checkLogError(err) {
-		record, log = nil, c.config.Identity
+		return keyRecords{log: c.config.Identity}
 	}
-	state := protocol.KeyState{
-		Version: record.GetVersion(), RegistrationVersion: registration.GetVersion(), IsTombstone: record != nil && record.Tombstone, WriteNonce: log.GetBinding().Nonce,
-	}
-	return state, func(deletion protocol.Write) error {
-		return log.CheckForcedDeletion(deletion, record, registration)
-	}
+	return read
 }
 
-func (c *Core) isDeletionValid(deletion *protocol.Write) bool {
-	_, checkDeletion := c.readKeyState(deletion.Key)
-	return checkDeletion(*deletion) == nil
+// judgeDeletion returns deletionValid, deletionVoided or deletionObsolete, and updates held.RecordVersion unless it is the latter.
+// The final policy counts before the log has it, because an honest server then refuses the replaced key.
+func (c *Core) judgeDeletion(held *HeldDeletion, read keyRecords) deletionState {
+	state := deletionValid
+	if read.log.CheckForcedDeletion(held.Write, read.record, read.registration) != nil || c.policy.signed.ExcludesSigner(&held.Write) {
+		if state = deletionVoided; !held.TargetsRecord(read.record, held.RecordVersion) {
+			return deletionObsolete
+		}
+	}
+	held.RecordVersion = read.record.Version
+	return state
+}
+
+// checkDeletion brings the state of held up to date.
+func (c *Core) checkDeletion(held *pendingDeletion) {
+	if held.state == deletionDropped {
+		return
+	}
+	previous := *held
+	held.state, held.checkedSize = c.judgeDeletion(&held.HeldDeletion, c.readKeyRecords(held.Key)), c.log.Size
+	switch {
+	case held.state == deletionValid:
+	case c.log.Size < held.minSize && !held.source.IsZero() && previous.RecordVersion == 0:
+		c.dropDeletion(held) // The fourth release stored any claim of a peer. An honest one repeats it.
+		return
+	case c.log.Size < held.minSize:
+		held.state, held.RecordVersion = deletionEarly, previous.RecordVersion
+	case held.state != previous.state:
+		held.obsoleteHead = c.getLastHead() // The log may have grown since c.log.
+		if !held.isQueued && c.nowMillis >= held.dueMillis {
+			c.setMinReadSize(held.obsoleteHead.Size)
+		}
+		held.isQueued = held.isQueued || held.state == deletionVoided
+	}
+	if held.state != deletionValid {
+		held.withheldSize = 0
+	} else if previous.state != deletionValid {
+		c.forced.offers.hasCandidates = true
+	}
+	if held.RecordVersion != previous.RecordVersion || held.withheldSize != previous.withheldSize || held.isQueued != previous.isQueued {
+		c.putDeletion(held)
+	}
 }
 
 // CheckForceRequest is the part of Force that needs no core.
@@ -144,69 +245,73 @@ func (c *Core) Force(request *protocol.ForceRequest, findHolder func() *protocol
 	case c.log.IsDiskFull:
 		return nil, protocol.Errorf(protocol.CodeNoSpace, "this aggregator's disk has less free space than its reserve")
 	}
-	state, checkDeletion := c.readKeyState(request.Key)
-	response := &protocol.ForceResponse{KeyState: state}
-	if 0 < request.Version && request.Version <= state.Version {
-		holder := findHolder()
-		response.HasOperation = holder == nil || holder.OperationID == request.OperationID
-	}
-	switch deletion := request.Deletion; {
-	case deletion == nil:
-		response.IsAcknowledged = slices.ContainsFunc(c.forced.valid, func(held protocol.Write) bool { return held.Key == request.Key })
-	case c.forced.contains(deletion):
-		response.IsAcknowledged = true
-	case checkDeletion(*deletion) != nil: // The state shows the client why.
-	case c.policy.signed.ExcludesSigner(deletion): // The log may still lack that policy.
-	case !c.forced.hasSlot(deletion, protocol.PublicKey{}):
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "too many forced deletions are pending for key %q; retry later", deletion.Key)
-	default:
-		c.addDeletion(&pendingDeletion{Write: *deletion, minSize: c.log.Size, dueMillis: c.nowMillis + ForcedDelayMillis, isValid: true})
-		response.IsAcknowledged = true
+	read := c.readKeyRecords(request.Key)
+	response := &protocol.ForceResponse{HasOperation: c.hasOperation(request, read.record, findHolder), KeyState: protocol.KeyState{
+		Version: read.record.GetVersion(), RegistrationVersion: read.registration.GetVersion(), IsTombstone: read.record != nil && read.record.Tombstone, WriteNonce: read.log.GetBinding().Nonce,
+	}}
+	if request.Deletion == nil {
+		response.IsAcknowledged = slices.ContainsFunc(c.forced.byKey[request.Key], func(held *pendingDeletion) bool { return held.state == deletionValid })
+	} else if response.IsAcknowledged, err = c.acceptDeletion(request.Deletion, read); err != nil {
+		return nil, err
 	}
 	membership.SignForceResponse(request, response, c.config.Key)
 	return response, nil
 }
 
-func (c *Core) addDeletion(added *pendingDeletion) {
-	forced := &c.forced
-	if len(forced.valid) == 0 {
-		forced.growthMillis = c.nowMillis
+// hasOperation returns ForceResponse.HasOperation. record is the current one of the request's key.
+func (c *Core) hasOperation(request *protocol.ForceRequest, record *protocol.Write, findHolder func() *protocol.Write) bool {
+	if request.Version == 0 || request.Version > record.GetVersion() {
+		return false
 	}
-	added.slotExpiryMillis = c.nowMillis + uint64(api.ForcedSlotDuration.Milliseconds())
-	if forced.pending = append(forced.pending, added); added.isValid {
-		forced.valid = append(slices.Clip(forced.valid), added.Write)
+	holder := record
+	if !record.HoldsVersion(request.Version) {
+		holder = findHolder()
 	}
-	c.putValue(added.makeKey(), added)
+	return holder == nil || holder.OperationID == request.OperationID
 }
 
-// adoptDeletions takes those of a peer's summary. Before this node cosigns, they stand for what its lost disk
-// or a replaced member has acknowledged, so they are due at once, and wait for the log if that is shorter.
-func (c *Core) adoptDeletions(peer protocol.PublicKey, summary *Summary) {
-	if len(summary.Deletions) == 0 || c.final == nil || !slices.ContainsFunc(c.final.ListConfigurations(), func(configuration protocol.LogConfiguration) bool {
-		group, _, found := configuration.FindAggregator(peer)
-		return found && group == 0
-	}) {
-		return
+// acceptDeletion refuses an invalid one without an error, because the key's state shows the client why.
+func (c *Core) acceptDeletion(deletion *protocol.Write, read keyRecords) (isAcknowledged bool, err error) {
+	if held := c.forced.findPending(deletion); held != nil {
+		return c.judgeDeletion(new(held.HeldDeletion), read) != deletionVoided, nil
 	}
-	isStarting := !c.cosigner.hasHandover
-	for _, deletion := range summary.Deletions {
-		if (c.log.IsDiskFull && !isStarting) || c.forced.contains(&deletion) || !c.forced.hasSlot(&deletion, peer) {
+	added := &pendingDeletion{HeldDeletion: HeldDeletion{Write: *deletion}, isQueued: true}
+	if added.state = c.judgeDeletion(&added.HeldDeletion, read); added.state != deletionValid {
+		return false, nil
+	} else if !c.hasRoom(deletion, protocol.PublicKey{}) {
+		return false, protocol.Errorf(protocol.CodeOverloaded, "too many forced deletions are pending to take that of key %q; retry later", deletion.Key)
+	}
+	c.addDeletion(added)
+	return true, nil
+}
+
+// ListVoidedDeletions answers a request for the log of this node, without the signature.
+func (c *Core) ListVoidedDeletions(request *protocol.VoidedDeletionsRequest) (*Membership, []protocol.VoidedDeletion, error) {
+	membership, err := c.GetMembership()
+	if c.refreshLog(); err != nil {
+		return nil, nil, err
+	} else if c.log.Size < request.MinSize || !c.hasTakenOver(membership) {
+		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator is catching up: it has %d entries, and the request needs %d", c.log.Size, request.MinSize)
+	}
+	c.updateDeletions()
+	var voided []protocol.VoidedDeletion
+	var checkCount int
+	for _, held := range c.forced.pending {
+		if registrationKey, _ := protocol.GetRegistrationKey(held.Key); (held.RegistrationVersion == 0) != (request.Publisher == "") ||
+			(request.Publisher != "" && registrationKey != protocol.RegistrationPrefix+request.Publisher) {
 			continue
 		}
-		added := &pendingDeletion{Write: deletion, source: peer, minSize: c.log.Size, isValid: c.isDeletionValid(&deletion)}
-		if !added.isValid && (!isStarting || summary.LastHead.Size <= c.log.Size) {
-			continue
+		if held.checkedSize < request.MinSize {
+			if checkCount++; checkCount > maxChecksPerQuery {
+				return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not checked all its deletions at log size %d yet", request.MinSize)
+			}
+			c.checkDeletion(held)
 		}
-		if !isDeletionSigned(c.config.Identity, &deletion) {
-			return
+		if held.state == deletionVoided {
+			voided = append(voided, protocol.VoidedDeletion{Key: held.Key, Version: held.RecordVersion})
 		}
-		if !isStarting {
-			added.dueMillis = c.nowMillis + ForcedDelayMillis
-		} else if !added.isValid {
-			added.minSize = summary.LastHead.Size
-		}
-		c.addDeletion(added)
 	}
+	return membership, voided, nil
 }
 
 // adoptMinReadSize precedes the first cosignature, because a lost disk or a replaced member may have had a larger size.
@@ -229,81 +334,53 @@ func (c *Core) setMinReadSize(size uint64) {
 // updateDeletions follows the log.
 func (c *Core) updateDeletions() {
 	forced := &c.forced
-	if len(forced.pending) == 0 {
-		return
-	}
 	hasChanged := c.log.Size != forced.checkedLog.Size || c.log.Proposal != forced.checkedLog.Proposal
 	if hasChanged && (c.nowMillis >= forced.nextCheckMillis || c.cosigner.latest == nil) {
-		c.checkDeletions()
+		c.checkOffers()
+		c.adoptRecoveredOffers()
+		forced.checkedLog, forced.unsweptCount, forced.offers.hasCandidates = c.log, len(forced.pending), true
+		forced.nextCheckMillis = c.nowMillis + uint64(len(forced.offers.slots))/deletionsPerMillisecond
 	}
-	c.updateWithheldSizes()
+	c.adoptRecoveredBacklogs()
+	if len(forced.pending) == 0 && len(forced.offers.slots) == 0 {
+		return
+	}
+	c.sweepDeletions()
+	c.updateOffers()
+	confirmedSize := c.confirmations.getConfirmedSize()
 	forced.pending = slices.DeleteFunc(forced.pending, func(held *pendingDeletion) bool {
 		// A head that is not confirmed may be on a branch that the log abandons.
-		if size := held.invalidHead.Size; !held.isDropped && size > 0 && size <= c.confirmations.getConfirmedSize() {
-			if held.isDropped = c.containsHead(held.invalidHead); held.isDropped {
-				c.effects.Writes.DeleteKey(held.makeKey())
-			} else {
-				held.invalidHead = protocol.TreeHead{}
+		if held.state == deletionObsolete && held.obsoleteHead.Size <= confirmedSize {
+			if held.state = deletionEarly; c.containsHead(held.obsoleteHead) {
+				c.dropDeletion(held)
 			}
 		}
-		return held.isDropped && c.nowMillis >= held.slotExpiryMillis
+		return held.state == deletionDropped
 	})
-	if len(forced.valid) > 0 && c.nowMillis >= forced.nextProbeMillis && !c.suspension.isRetired && !c.isConvicted() {
-		forced.nextProbeMillis, c.effects.Probes = c.nowMillis+forcedProbeIntervalMillis, append(c.effects.Probes, c.log.Checkpoint)
-	}
 }
 
-// checkDeletions counts time against the server only while it extends the log and this node keeps up. An outage of either proves nothing.
-func (c *Core) checkDeletions() {
-	forced, elapsedMillis := &c.forced, uint64(0)
-	if !c.log.HasBacklog && c.log.Size > forced.checkedLog.Size && c.log.Size >= c.log.Proposal.Head.Size {
-		elapsedMillis = min(c.nowMillis-forced.growthMillis, maxGrowthGapMillis)
+// sweepDeletions checks some of those that have no offer, until all have been checked since the log's last change.
+func (c *Core) sweepDeletions() {
+	forced := &c.forced
+	if forced.unsweptCount == 0 || c.nowMillis < forced.nextSweepMillis {
+		return
 	}
-	forced.valid, forced.checkedLog, forced.growthMillis = nil, c.log, c.nowMillis
-	forced.nextCheckMillis, c.needsReconcile = c.nowMillis+uint64(len(forced.pending))/deletionsPerMillisecond, true
-	for _, held := range forced.pending {
-		if held.isValid = !held.isDropped && c.isDeletionValid(&held.Write); held.isValid {
-			held.invalidHead, held.withheldMillis = protocol.TreeHead{}, held.withheldMillis+elapsedMillis
-			forced.valid = append(forced.valid, held.Write)
-		} else if held.invalidHead.Size == 0 && c.log.Size >= held.minSize {
-			held.invalidHead = c.getLastHead() // The log may have grown since c.log.
-			if c.nowMillis >= held.dueMillis {
-				c.setMinReadSize(held.invalidHead.Size)
-			}
+	forced.nextSweepMillis = c.nowMillis + sweepIntervalMillis
+	for checkCount := 0; checkCount < sweepBatchSize && forced.unsweptCount > 0 && len(forced.pending) > 0; forced.unsweptCount-- {
+		forced.sweepIndex = (forced.sweepIndex + 1) % len(forced.pending)
+		if held := forced.pending[forced.sweepIndex]; held.slotExpiryMillis == 0 {
+			c.checkDeletion(held)
+			checkCount++
 		}
 	}
 }
 
-// updateWithheldSizes needs a log that contains every head which this node has cosigned.
-func (c *Core) updateWithheldSizes() {
-	for _, held := range c.forced.pending {
-		size := uint64(0)
-		if held.isValid && c.nowMillis >= held.dueMillis {
-			if size = held.withheldSize; size == 0 && c.cosigner.hasCaughtUp {
-				size = c.getLastHead().Size
-			}
+// hasUnappliedDeletion reports whether this node or a peer at its start has held a forced deletion of key that the log has not made obsolete.
+func (c *Core) hasUnappliedDeletion(key string) bool {
+	return c.hasRecoveredOffer(key) || slices.ContainsFunc(c.forced.byKey[key], func(held *pendingDeletion) bool {
+		if held.state == deletionObsolete {
+			return !c.containsHead(held.obsoleteHead)
 		}
-		if size != held.withheldSize && !held.isDropped {
-			held.withheldSize = size
-			c.putValue(held.makeKey(), held)
-		}
-	}
-}
-
-// findDueKey returns the key of the oldest deletion that suspends cosigning, or "". Once the log has applied it, the
-// earlier heads may be cosigned too, because more than a window of them may precede it. minReadSize excludes their reads.
-func (c *Core) findDueKey() string {
-	for _, held := range c.forced.pending {
-		if held.isValid && c.nowMillis >= held.dueMillis {
-			return held.Key
-		}
-	}
-	return ""
-}
-
-// isWriteWithheld reports whether the server has extended the log for ForcedDelayMillis without a deletion.
-func (c *Core) isWriteWithheld() bool {
-	return !c.suspension.isRetired && slices.ContainsFunc(c.forced.pending, func(held *pendingDeletion) bool {
-		return held.isValid && held.withheldMillis >= ForcedDelayMillis
+		return held.state == deletionEarly || held.slotExpiryMillis > 0 || c.judgeDeletion(new(held.HeldDeletion), c.readKeyRecords(key)) != deletionObsolete
 	})
 }

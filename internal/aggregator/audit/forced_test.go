@@ -9,7 +9,6 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/client/enforcement"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -136,37 +135,6 @@ func TestMemberAcknowledgesOnlyADeletionThatTheServerCanApply(t *testing.T) {
 	}
 	if m.log.status.IsDiskFull = true; c.forceDeletion(m, c.signForcedDeletion("p0", "p0/key", 5)) {
 		t.Error("a member that cannot replay acknowledges a deletion")
-	}
-}
-
-func TestPublishersAndPeersLeaveSlotsForOthers(t *testing.T) {
-	c := newFormat2Cluster(t)
-	m, flood := c.members[0], new(audit.Summary)
-	for skip := range uint64(api.MaxForcedDeletions) {
-		flood.Deletions = append(flood.Deletions, *c.signForcedDeletion("p0", "p0/key", 1000+skip))
-	}
-	m.core.ReceiveSummary(c.members[1].key.Public(), flood)
-	countAcknowledged := func(signer, key string) (count int) {
-		for skip := range uint64(api.MaxForcedDeletions) {
-			if c.forceDeletion(m, c.signForcedDeletion(signer, key, skip)) {
-				count++
-			}
-		}
-		return count
-	}
-	counts := []int{len(m.core.ListForcedDeletions())}
-	for _, name := range []string{"p0", "p1", "p2", "p3"} {
-		counts = append(counts, countAcknowledged(name, name+"/key"))
-	}
-	if counts = append(counts, countAcknowledged("owner", protocol.RegistrationPrefix+"p0")); !slices.Equal(counts, []int{64, 64, 64, 64, 0, 64}) {
-		t.Fatalf("a peer, four publishers and the owner got %v slots", counts)
-	}
-	c.applyForcedDeletion(*c.signForcedDeletion("p1", "p1/key", 2000))
-	if c.runCosignedBlocks(4, true); countAcknowledged("p1", "p1/key") != 0 {
-		t.Fatal("a publisher exceeds its rate once its deletions have applied")
-	}
-	if c.runCosignedBlocks(5, true); countAcknowledged("p1", "p1/key") != 64 {
-		t.Fatal("a publisher's slots are not free after their duration")
 	}
 }
 

@@ -49,6 +49,8 @@ func (l *memoryLog) ListMissingValues(size uint64) (missing []audit.MissingValue
 func (l *memoryLog) ReadRecord(key string) (record *protocol.Write, log *protocol.Log, err error) {
 	if l.status.Size == 0 {
 		return nil, nil, protocol.Errorf(protocol.CodeNotFound, "the log is empty")
+	} else if l.status.Size == l.entries.Size() {
+		return l.entries.Records[key], l.entries.Log, nil
 	}
 	for index := range l.status.Size {
 		var entry protocol.Entry

@@ -18,14 +18,20 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 	if cause := c.findReadSuspension(membership); cause != "" {
 		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "this aggregator answers no reads; its suspension is %q", cause)
 	}
+	// A deletion that applies during this call must still exclude the record that it replaces.
+	isDeleted := make([]bool, len(keys))
+	for index, key := range keys {
+		registrationKey, _ := protocol.GetRegistrationKey(key)
+		isDeleted[index] = c.hasUnappliedDeletion(key) || c.hasUnappliedDeletion(registrationKey)
+	}
 	records, head, err := c.config.Log.LocateRecords(keys)
 	if err != nil {
 		return nil, nil, err
 	}
 	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
-	deletedKeys, isPolicyWithheld := c.listUnappliedKeys(), c.findPolicySuspension() == SuspensionPolicyWithheld
-	for index, key := range keys {
-		if registrationKey, _ := protocol.GetRegistrationKey(key); deletedKeys[key] || deletedKeys[registrationKey] {
+	isPolicyWithheld := c.findPolicySuspension() == SuspensionPolicyWithheld
+	for index := range keys {
+		if isDeleted[index] {
 			claims[index].Kind = protocol.ClaimDeletionPending
 		} else if isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize) { // The replaced online key may have written it.
 			claims[index].Kind = protocol.ClaimUnavailable
@@ -37,17 +43,6 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 		return nil, nil, protocol.Errorf(protocol.CodeUnavailable, "a snapshot has replaced this aggregator's log")
 	}
 	return membership, claims, nil
-}
-
-// listUnappliedKeys returns the keys of the forced deletions that the log has not made invalid.
-func (c *Core) listUnappliedKeys() map[string]bool {
-	keys := map[string]bool{}
-	for _, held := range c.forced.pending {
-		if !held.isDropped && (held.invalidHead.Size == 0 || !c.containsHead(held.invalidHead)) {
-			keys[held.Key] = true
-		}
-	}
-	return keys
 }
 
 // findReadSuspension returns the cause for which the log may lack a confirmed write, or a migration may lack one of the log.

@@ -30,7 +30,7 @@ func (p *finalPolicy) getSequence() uint64 {
 
 func (c *Core) recordFinalPolicy() {
 	if signed := c.final.GetSignedPolicy(); signed != nil && signed.Sequence > c.policy.getSequence() {
-		c.policy = finalPolicy{signed: signed}
+		c.policy, c.forced.checkedLog.Proposal = finalPolicy{signed: signed}, protocol.Proposal{} // It may void a deletion in an unchanged log.
 		c.putValue(string(kindPolicy), &c.policy)
 	}
 	c.recordPolicyLogSize()

@@ -50,10 +50,12 @@ type Summary struct {
 	Cosignature *protocol.Cosignature
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
-	// Deletions are the forced ones that the sender's log lacks.
+	// Deletions are the forced ones that the sender offers to the servers.
 	Deletions []protocol.Write
 	// MinReadSize is that of the sender's next cosignature.
 	MinReadSize uint64
+	// Backlog has the sender's queued and voided deletions, if the peer needs all.
+	Backlog []HeldDeletion
 }
 
 // Code implements wire.Message.
@@ -74,7 +76,9 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.Optional(c, &s.Cosignature)
 	wire.List(c, &s.Evidence, 1)
 	api.CodeDeletions(c, &s.Deletions)
-	c.Uint(&s.MinReadSize)
+	if c.Uint(&s.MinReadSize); len(s.Backlog) > 0 || c.HasInput() {
+		wire.List(c, &s.Backlog, protocol.MaxHeldDeletions)
+	}
 }
 
 // peerAnswer describes a peer's latest complete summary.
@@ -114,6 +118,9 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, PolicySequence: c.policy.getSequence(), LastHead: c.getLastHead(), IsComplete: true}
 	summary.Cosignature, summary.Deletions, summary.MinReadSize = c.GetLastCosignature(), c.ListForcedDeletions(), c.forced.minReadSize
+	if needsAll {
+		summary.Backlog = c.listBacklog()
+	}
 	status := c.config.Log.GetStatus()
 	if summary.Proposal = status.Proposal; status.Checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, status.Checkpoint)

@@ -79,8 +79,8 @@ func (c *Core) findSavableCommitment(held protocol.TreeHead) protocol.TreeHead {
 
 // findCommitmentBeforeDeletions returns held, or an earlier commitment without the entries that follow a due deletion.
 func (c *Core) findCommitmentBeforeDeletions(held protocol.TreeHead) protocol.TreeHead {
-	for _, deletion := range c.forced.pending {
-		if deletion.isValid && c.nowMillis >= deletion.dueMillis && deletion.withheldSize < held.Size {
+	for _, deletion := range c.forced.offers.slots {
+		if c.isDue(deletion) && deletion.withheldSize < held.Size {
 			held = c.findCommitmentWithin(deletion.withheldSize)
 		}
 	}

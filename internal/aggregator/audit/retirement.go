@@ -57,8 +57,8 @@ func (c *Core) Retire(sealed []byte) (*protocol.RetireResponse, error) {
 // without a confirmation, because a migration may prefer another branch.
 func (c *Core) ListUnconfirmedDeletions() (deletions []protocol.PendingDeletion) {
 	for _, held := range c.forced.pending {
-		if !held.isDropped {
-			deletions = append(deletions, protocol.PendingDeletion{Write: held.Write, WithheldSize: held.withheldSize})
+		if held.state != deletionDropped {
+			deletions = append(deletions, protocol.PendingDeletion{Write: held.Write, WithheldSize: held.withheldSize, RecordVersion: held.RecordVersion})
 		}
 	}
 	return deletions

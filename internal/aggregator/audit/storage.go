@@ -145,7 +145,7 @@ func (c *Core) restoreValue(write effect.Write) error {
 	case kindEvidence:
 		value = appendNew(&c.evidence)
 	case kindDeletion:
-		value = appendNew(&c.forced.pending)
+		return c.restoreDeletion(write.Value)
 	case kindMinReadSize:
 		value = &c.forced
 	case kindSegment:

@@ -12,8 +12,13 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// resubmitInterval separates two submissions of one deletion. Members repeat it until they have replayed it.
-const resubmitInterval = time.Second
+const (
+	// resubmitInterval separates two submissions of one deletion. Members repeat it until they have replayed it.
+	resubmitInterval = time.Second
+	// A member gets twice the rate of its offers, which covers one repetition of each.
+	memberRate  = 2 * api.MaxForcedDeletions * rate.Limit(time.Second) / rate.Limit(api.ForcedSlotDuration)
+	memberBurst = 4 * api.MaxForcedDeletions
+)
 
 // Core is not safe for concurrent use. The zero value is ready.
 type Core struct {
@@ -24,8 +29,8 @@ type Core struct {
 }
 
 // SelectDeletions returns those of a member's deletions that are due for submission, with unverified signatures.
-// The member has up to sourceCount sources, each of which gets twice its rate here, so a backlog shrinks.
-func (c *Core) SelectDeletions(now time.Duration, member protocol.PublicKey, sourceCount int, deletions []protocol.Write) (selected []protocol.Write) {
+// It omits those of an owner key that policy, the ledger's final one or nil, has replaced. The log may still accept them.
+func (c *Core) SelectDeletions(now time.Duration, member protocol.PublicKey, policy *protocol.SignedPolicy, deletions []protocol.Write) (selected []protocol.Write) {
 	if c.expiries == nil {
 		c.expiries, c.limiters = map[protocol.Write]time.Duration{}, map[protocol.PublicKey]*rate.Limiter{}
 	}
@@ -33,12 +38,11 @@ func (c *Core) SelectDeletions(now time.Duration, member protocol.PublicKey, sou
 		c.cleanupTime = now + resubmitInterval
 		maps.DeleteFunc(c.expiries, func(_ protocol.Write, expiry time.Duration) bool { return now >= expiry })
 	}
-	burst := sourceCount * api.MaxForcedDeletions
-	if limiter := c.limiters[member]; limiter == nil || limiter.Burst() != burst {
-		c.limiters[member] = rate.NewLimiter(rate.Limit(2*float64(burst)/api.ForcedSlotDuration.Seconds()), burst)
+	if c.limiters[member] == nil {
+		c.limiters[member] = rate.NewLimiter(memberRate, memberBurst)
 	}
 	for _, deletion := range deletions {
-		if deletion.IsForced && now >= c.expiries[deletion] && c.limiters[member].AllowN(time.Unix(0, int64(now)), 1) {
+		if deletion.IsForced && !policy.ExcludesSigner(&deletion) && now >= c.expiries[deletion] && c.limiters[member].AllowN(time.Unix(0, int64(now)), 1) {
 			c.expiries[deletion], selected = now+resubmitInterval, append(selected, deletion)
 		}
 	}

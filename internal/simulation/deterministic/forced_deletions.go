@@ -237,7 +237,7 @@ func (r *serverReplica) submitDeletions(member protocol.PublicKey, deletions []p
 	if d.serverCores[r.cosigning] == nil {
 		d.serverCores[r.cosigning] = new(forcing.Core)
 	}
-	selected := d.serverCores[r.cosigning].SelectDeletions(r.getNow(), member, r.cosigning.GetStatus().MemberCount, deletions)
+	selected := d.serverCores[r.cosigning].SelectDeletions(r.getNow(), member, nil, deletions)
 	if writes := forcing.ListSignedWrites(r.world.identity, selected); len(writes) > 0 {
 		r.update(func() { r.sequencing.Submit(r.getNow(), nil, &sequencing.Submission{Writes: writes}) })
 	}

@@ -20,5 +20,5 @@ var memberReadCheatMutants = map[string]mutant{
 }
 
 var memberReadForcingMutants = map[string]mutant{
-	"member read of a deleted key": {Confirmation, []patch{{memberReadCorePath, "deletedKeys[key] || ", ""}}},
+	"member read of a deleted key": {Confirmation, []patch{{memberReadCorePath, "c.hasUnappliedDeletion(key) || ", ""}}},
 }

@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"strings"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+const (
+	// clientCapacity bounds the weight of the deletions that a member holds from its clients. Its peers have equal parts of the rest of a last head.
+	clientCapacity = protocol.MaxHeldDeletions / 4
+	peersCapacity  = protocol.MaxHeldDeletions - clientCapacity
+	// keyBytesPerWeight makes a long key count as several deletions, so that a last head stays below 4 MiB.
+	keyBytesPerWeight = 64
+	// reserveDivisor gives the part of a capacity that only revocations may use.
+	reserveDivisor = 8
+	// maxFreeRatio is how many times the free room one class may use. k greedy classes then leave 1/(4k+1) to the others.
+	maxFreeRatio = 4
+)
+
+// deletionClass is the unit of fairness. Each key has its own, so a thief takes nothing from the key that replaces the stolen one.
+type deletionClass struct {
+	signer       protocol.PublicKey
+	isRevocation bool
+}
+
+func classifyDeletion(deletion *protocol.Write) deletionClass {
+	return deletionClass{deletion.Signer, strings.HasPrefix(deletion.Key, protocol.RegistrationPrefix)}
+}
+
+func weighDeletion(deletion *protocol.Write) int { return 1 + len(deletion.Key)/keyBytesPerWeight }
+
+// hasRoom applies the limits of one source, so that a faulty peer takes nothing from the clients or from other peers.
+func (c *Core) hasRoom(deletion *protocol.Write, source protocol.PublicKey) bool {
+	weight, capacity := weighDeletion(deletion), clientCapacity
+	if !source.IsZero() {
+		peerCount, peersWeight := -1, 0
+		for _, configuration := range c.final.ListConfigurations() {
+			peerCount += len(configuration.AggregatorGroups[0])
+		}
+		for peer, used := range c.forced.usage { // It includes the peers of earlier configurations.
+			if !peer.IsZero() {
+				peersWeight += used.total
+			}
+		}
+		if capacity = peersCapacity / max(1, peerCount); peersWeight+weight > peersCapacity {
+			return false
+		}
+	}
+	return c.forced.usage[source] == nil || c.forced.usage[source].hasRoom(deletion, weight, capacity)
+}
+
+// quota shares a capacity among classes. The zero value is empty.
+type quota struct {
+	total   int
+	byClass map[deletionClass]int
+}
+
+func (q *quota) hasRoom(deletion *protocol.Write, weight, capacity int) bool {
+	class := classifyDeletion(deletion)
+	if !class.isRevocation {
+		capacity -= capacity / reserveDivisor
+	}
+	free := capacity - q.total
+	return weight <= free && q.byClass[class] < maxFreeRatio*free
+}
+
+// addUsage takes a negative weight for a deletion that leaves.
+func (q *quota) addUsage(deletion *protocol.Write, weight int) {
+	if q.byClass == nil {
+		q.byClass = map[deletionClass]int{}
+	}
+	class := classifyDeletion(deletion)
+	if q.total, q.byClass[class] = q.total+weight, q.byClass[class]+weight; q.byClass[class] == 0 {
+		delete(q.byClass, class)
+	}
+}
