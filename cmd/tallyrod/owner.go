@@ -231,7 +231,7 @@ func applyPolicy(ctx context.Context, remote *mirror.Remote, c *client.Client, p
 	if err := c.WaitForOwnerPolicy(ctx, &latest.OwnerPolicy); err != nil {
 		return fmt.Errorf("the policy is final on the ledger, and the aggregators confirm nothing until the log has it. Run the command again, or 'tallyrod migrate' if the provider refuses: %w", err)
 	}
-	return nil
+	return checkVoidedOwnerDeletions(ctx, c)
 }
 
 // prepareLog returns nil once the log can take the policy after current, which may be nil.

@@ -40,11 +40,22 @@ Adding a publisher again with the same key changes nothing.`,
 		if *listPath != "" {
 			return addPublisherList(command, flags, *listPath)
 		}
-		return setPublisherKey(command, flags, arguments, (*client.Client).AddPublisher)
+		key, err := parsePublisherKey(arguments[1])
+		if err != nil {
+			return err
+		}
+		return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
+			return newWriteResults(c.AddPublisher(ctx, arguments[0], key))
+		})
 	}
 	rotate.RunE = func(command *cobra.Command, arguments []string) error {
-		flags.isRevocation = true
-		return setPublisherKey(command, flags, arguments, (*client.Client).RotatePublisher)
+		key, err := parsePublisherKey(arguments[1])
+		if err != nil {
+			return err
+		}
+		return changePublisherKey(command, flags, arguments[0], func(ctx context.Context, c *client.Client) (client.WriteStatus, error) {
+			return c.RotatePublisher(ctx, arguments[0], key)
+		})
 	}
 	addRevokeAction(revoke, flags)
 	return command
@@ -59,18 +70,6 @@ func parsePublisherKey(text string) (key protocol.PublicKey, err error) {
 		return key, newUsageError("PUBLIC_KEY %q: %w", text, err)
 	}
 	return key, nil
-}
-
-func setPublisherKey(command *cobra.Command, flags *writeFlags, arguments []string,
-	set func(*client.Client, context.Context, string, protocol.PublicKey) (client.WriteStatus, error),
-) error {
-	key, err := parsePublisherKey(arguments[1])
-	if err != nil {
-		return err
-	}
-	return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-		return newWriteResults(set(c, ctx, arguments[0], key))
-	})
 }
 
 // maxConcurrentRegistrations bounds the checks of names that were registered before.

@@ -45,8 +45,8 @@ func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 			if *isDryRun || hasSigner {
 				return newUsageError("--dry-run and --signer need --delete-records")
 			}
-			return flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-				return newWriteResults(c.RevokePublisher(ctx, deletion.name))
+			return changePublisherKey(command, flags, deletion.name, func(ctx context.Context, c *client.Client) (client.WriteStatus, error) {
+				return c.RevokePublisher(ctx, deletion.name)
 			})
 		}
 		if hasSigner {
@@ -68,6 +68,8 @@ func (d *recordDeletion) run(isDryRun bool) (err error) {
 		} else if err != nil {
 			return err
 		}
+		_, voidedErr := completeVoidedDeletions(d.command, d.flags, d.name, registration) // Its failure must not protect the other records.
+		defer func() { err = errors.Join(err, voidedErr) }()
 	}
 	// An unsaved listing may be older than the revocation, or of a branch without the key's last writes.
 	listed, records, err := d.listPublisherRecords(!isDryRun && registration.State != client.WriteSaved)
