@@ -1,11 +1,13 @@
 package audit_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -218,4 +220,31 @@ func TestWriteUnderAPolicyThatTheLedgerNeverHadIsNotSaved(t *testing.T) {
 	c.appendPolicy(protocoltest.NewPolicy(c.genesis.ID(), c.identity, 1))
 	c.requireWriteIsNotSaved(t, "p0")
 	c.requireSuspension(c.members[0], audit.SuspensionUnknownPolicy)
+}
+
+// checkWriteIsNeverSaved appends a put of signer during a suspension, which end then ends. To the members, it looks like
+// a put that an honest server took before it knew of the cause, and could not send until now.
+func (c *cluster) checkWriteIsNeverSaved(signer string, end func()) error {
+	c.runCosignedBlocks(12, true)
+	size := c.server.Size()
+	c.server.AppendWrite(c.server.NewWrite(signer, "p0/key", []byte("stolen")))
+	end()
+	c.runCosignedBlocks(12, true)
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
+		return fmt.Errorf("the saved size is %d; expected at most %d, before the put", saved.Size, size)
+	}
+	return nil
+}
+
+func TestPutOfTheReplacedKeyJustBeforeALatePolicyIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	policy := c.finalizePolicy()
+	testutil.ExpectFailure(t, c.checkWriteIsNeverSaved("owner", func() { c.appendPolicy(policy) }))
+}
+
+func TestPutOfTheRevokedKeyJustBeforeALateRevocationIsNotSaved(t *testing.T) {
+	c := newFormat2Cluster(t)
+	revocation := c.signForcedDeletion("owner", "_publishers/p0", 1000)
+	c.forceAtAll(revocation)
+	testutil.ExpectFailure(t, c.checkWriteIsNeverSaved("p0", func() { c.applyForcedDeletion(*revocation) }))
 }
