@@ -39,13 +39,14 @@ func (c *Core) offerDeletion(held *pendingDeletion) {
 	if hasRoom && held.checkedSize != c.log.Size {
 		c.checkDeletion(held)
 	}
-	if held.state != deletionValid || (held.isQueued && !hasRoom) {
+	switch {
+	case held.state != deletionValid, held.isQueued && !hasRoom:
 		return
-	} else if !hasRoom {
+	case !hasRoom:
 		held.isQueued, held.withheldSize = true, 0
 		c.putDeletion(held)
 		return
-	} else if held.isQueued {
+	case held.isQueued:
 		held.isQueued, held.dueMillis, held.withheldMillis = false, c.nowMillis+ForcedDelayMillis, 0
 		c.putDeletion(held)
 	}
@@ -82,7 +83,7 @@ func (c *Core) checkOffers() {
 			others = append(others, held.Write)
 		}
 	}
-	o.writes = append(revocations, others...)
+	o.writes = slices.Concat(revocations, others)
 }
 
 // fillSlots starts with the deletions whose clocks already run.

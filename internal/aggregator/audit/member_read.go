@@ -31,11 +31,12 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
 	isPolicyWithheld := c.findPolicySuspension() == SuspensionPolicyWithheld
 	for index := range keys {
-		if isDeleted[index] {
+		switch {
+		case isDeleted[index]:
 			claims[index].Kind = protocol.ClaimDeletionPending
-		} else if isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize) { // The replaced online key may have written it.
+		case isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize): // The replaced online key may have written it.
 			claims[index].Kind = protocol.ClaimUnavailable
-		} else {
+		default:
 			claims[index] = c.claimRecord(records[index], confirmedSize)
 		}
 	}

@@ -262,6 +262,7 @@ func (d *deleter) check() {
 		for _, deletion := range d.acknowledged {
 			switch {
 			case confirmed.startMillis <= deletion.timeMillis+forcedDelayMillis || w.faults.lostAggregator != nil:
+			case w.isFirstKeyReplaced(): // The deletion is voided, which only reads from the members show.
 			case confirmed.isRead && !confirmed.servesWrite && confirmed.version < deletion.version:
 				w.failf(Confirmation, "a confirmed read of version %d started %d ms after 2f+1 members acknowledged its deletion", confirmed.version, confirmed.startMillis-deletion.timeMillis)
 			case w.main.getRecord().GetVersion() < deletion.version:
@@ -285,7 +286,7 @@ func (d *deleter) check() {
 
 // findMissingDeletion describes an acknowledged deletion that the log lacks, or returns "".
 func (d *deleter) findMissingDeletion() string {
-	if d != nil && len(d.acknowledged) > 0 && d.world.faults.lostAggregator == nil && d.world.main.getRecord().GetVersion() < d.acknowledged[len(d.acknowledged)-1].version {
+	if d != nil && len(d.acknowledged) > 0 && d.world.faults.lostAggregator == nil && !d.world.isFirstKeyReplaced() && d.world.main.getRecord().GetVersion() < d.acknowledged[len(d.acknowledged)-1].version {
 		return "the log lacks an acknowledged forced deletion"
 	}
 	return ""

@@ -1,6 +1,8 @@
 package deterministic
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -45,6 +47,11 @@ func (l *policyLog) GetActiveLog() (*protocol.Log, error) {
 		}
 		return l.records[key]
 	}), nil
+}
+
+// isFirstKeyReplaced reports whether an aggregator has seen a final policy. The simulated writers go on with the first key, but members enforce none of its deletions.
+func (w *world) isFirstKeyReplaced() bool {
+	return slices.ContainsFunc(w.aggregators, func(a *aggregator) bool { return len(a.policies.records) > 0 })
 }
 
 // checkPolicy takes each result of Cosign.
