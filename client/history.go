@@ -139,7 +139,7 @@ func callRetainingNode[T any](ctx context.Context, log confirmedLog, attempt fun
 	var pruned sync.Map
 	seed := rand.Uint32()
 	aggregators, servers := log.listAggregators(seed), routing.OrderNodes(log.nodeSet.Load().servers, seed)
-	nodes := slices.Concat(servers, aggregators)
+	nodes := slices.Concat(servers[:1], aggregators, servers[1:]) // All servers may be slow together, and each doubles the wait.
 	if log.prefersAggregators {
 		nodes = slices.Concat(aggregators, servers)
 	}
