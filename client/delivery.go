@@ -198,6 +198,9 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
 			acknowledgment, err := d.requestAcknowledgment(ctx, &verifier, aggregator)
+			if err != nil && verifier.IsGroupReplaced() {
+				return acknowledgment, routing.MarkFinal(err)
+			}
 			if uploads := verifier.ListUploads(acknowledgment); len(uploads) > 0 {
 				uploadResults.Store(acknowledgment.Aggregator, startReceiptUploads(ctx, aggregator, uploads))
 			}

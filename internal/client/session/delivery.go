@@ -60,9 +60,14 @@ type Delivery struct {
 	configuration *protocol.LogConfiguration
 }
 
-// SetLog takes the latest status of the attestation's log, and selects the group in force.
+// SetLog takes the latest status of the attestation's log, and selects the group of the previous epoch, whose window may be open.
 func (d *Delivery) SetLog(log *LogStatus) {
-	d.log, d.configuration, d.CurrentEpoch = log, log.FindConfiguration(log.Epoch), max(d.CurrentEpoch, log.Epoch)
+	d.log, d.configuration, d.CurrentEpoch = log, log.FindConfiguration(max(log.Epoch, 1)-1), max(d.CurrentEpoch, log.Epoch)
+}
+
+// IsGroupReplaced reports whether GetGroup audits no later epoch than the previous one. The driver then repeats no request that a member has failed.
+func (d *Delivery) IsGroupReplaced() bool {
+	return d.configuration.Sequence < d.log.FindConfiguration(d.log.Epoch).Sequence
 }
 
 // GetGroup returns the aggregators to ask.

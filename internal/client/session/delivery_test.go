@@ -1,11 +1,9 @@
 package session_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -121,9 +119,9 @@ func TestDirectDeliveryAsksTheGroupOfTheClosingEpoch(t *testing.T) {
 	delivery.SetLog(&session.LogStatus{LogFacts: session.LogFacts{Epoch: 1}, Configurations: []protocol.LogConfiguration{
 		{AggregatorGroups: []protocol.AggregatorGroup{replaced}}, {Sequence: 1, FirstEpoch: 1, AggregatorGroups: []protocol.AggregatorGroup{next}},
 	}})
-	var err error
-	if delivery.GetGroup()[0] != replaced[0] {
-		err = errors.New("the delivery at the boundary of epoch 0 asks the group that acknowledges only for epoch 1")
-	}
-	testutil.ExpectFailure(t, err)
+	expectEqual(t, "first group", delivery.GetGroup()[0], replaced[0])
+	expectEqual(t, "IsGroupReplaced", delivery.IsGroupReplaced(), true)
+	expectEqual(t, "another group follows a refusal", delivery.ReceiveAcknowledgments(nil), true)
+	expectEqual(t, "second group", delivery.GetGroup()[0], next[0])
+	expectEqual(t, "IsGroupReplaced", delivery.IsGroupReplaced(), false)
 }

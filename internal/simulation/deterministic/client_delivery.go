@@ -43,7 +43,8 @@ func (c *client) deliver(started *session.Delivery, onFinish func()) {
 	collection[*protocol.RelayedAcknowledgments]{
 		nodeCount: 1, firstCount: 1, timeoutMillis: relayTimeoutMillis, isComplete: hasCount[*protocol.RelayedAcknowledgments](1),
 		ask: func(_ int, receive func(*protocol.RelayedAcknowledgments)) {
-			target, group := drawElement(w.random, w.endpoints...), d.GetGroup()
+			inForce := c.status.FindConfiguration(c.status.Epoch)
+			target, group := drawElement(w.random, w.endpoints...), inForce.AggregatorGroups[inForce.SelectGroup(d.Attestation.Client)]
 			if !w.drawChance(w.plan.clientLossRate) {
 				callAndHold(w, c.process, target.getProcess(), func(respond func(*protocol.RelayedAcknowledgments)) { target.relay(group, d.recorded, respond) }, receive)
 			}

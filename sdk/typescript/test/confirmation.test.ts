@@ -563,6 +563,19 @@ test("the replaced group's relayed acknowledgments cover in its successor's firs
   await assert.doesNotReject(client.attest({ signal: AbortSignal.timeout(2000) }));
 });
 
+test("without a relay, the replaced group covers in its successor's first epoch", async (context) => {
+  const replacements = [0, 1, 2, 3].map((index) => ({ url: `http://aggregator-${index}.test`, publicKey: String(index).repeat(64) }));
+  const configurations = [genesis.log, { ...genesis.log, sequence: 1, firstEpoch: 9000, aggregatorGroups: [replacements] }];
+  const attest: Handlers[string] = async ({ url, body }) => {
+    assert.ok(!url.includes(".test"), "the new group acknowledges only for its own epochs");
+    return encode(Acknowledgment, await signAcknowledgment(devnet, url, decode(Attestation, body), 8999, "matched"));
+  };
+  const status = proveStatus({ configurations, decidedEpochs: 9000 });
+  const { client } = await openWithHandlers(context, { "log-status": status, report: failRequest, "relay/attest": failRequest, attest });
+  await client.get("demo/key");
+  assert.equal((await client.attest())[0]?.epoch, 8999);
+});
+
 test("a retired log returns nothing, and a waiting call goes on with its successor", async (context) => {
   const { client: publisher } = await openWithHandlers(
     context,

@@ -164,14 +164,17 @@ export class Delivery {
   async #collectFromConfigurations(): Promise<Acknowledgment[]> {
     const { network } = this.context;
     const known = network.configurations;
-    const configurations = network.listConfigurations(this.#attestation.log);
+    // The window of the previous epoch may be open. Afterwards its replaced members refuse, so they get no retries.
+    const configurations = network.listTrustedConfigurations(this.#attestation.log);
+    const inForce = network.listConfigurations(this.#attestation.log)[0];
     for (const [index, configuration] of configurations.entries()) {
       const successor = configurations[index + 1];
       try {
         const group = selectGroup(configuration, this.#attestation.client);
-        const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence);
+        const isReplaced = configuration.sequence < (inForce?.sequence ?? 0);
+        const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence, isReplaced);
         await network.waitForRecentStatus(this.scope);
-        if (network.listConfigurations(this.#attestation.log)[0] !== configurations[0]) throw RECONFIGURED;
+        if (network.listTrustedConfigurations(this.#attestation.log)[0] !== configurations[0]) throw RECONFIGURED;
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
         // Replaced aggregators may also refuse at once.
@@ -183,7 +186,7 @@ export class Delivery {
     throw new TallyrodError("unavailable", `log ${this.#attestation.log} is no longer audited`);
   }
 
-  async #collectFromGroup(group: Endpoint[], knownSequence: number): Promise<Acknowledgment[]> {
+  async #collectFromGroup(group: Endpoint[], knownSequence: number, isReplaced: boolean): Promise<Acknowledgment[]> {
     const { network } = this.context;
     const { nodes } = network;
     const quorum = getQuorum(group);
@@ -209,6 +212,7 @@ export class Delivery {
       route: "/v1/attest",
       request: encode(Attestation, this.#attestation),
       parse,
+      ...(isReplaced && { isFinal: () => true }),
       // An outlier that nobody replaces still makes a quorum, unless it is distant.
       isComplete: (acknowledgments: Acknowledgment[]) => hasQuorumWithoutOutlier(acknowledgments, quorum),
     };
