@@ -18,7 +18,7 @@ The server still refuses the calls that it held during its suspension, because a
 
 A member that is new or has lost its disk [takes the size from its peers](bug-forced-deletion-gaps.md).
 
-**Limit.** The server's filter does not cover reports. A client takes the largest claim in the members' answers, although a quorum without the faulty member would suffice.
+The server's filter does not cover reports, which [have rules of their own](bug-one-member-excludes-every-read.md).
 
 ## Migration
 

@@ -1,7 +1,9 @@
 package aggregator
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -83,12 +85,31 @@ func (i *intake) fetchPeerCosignatures(membership *audit.Membership, size uint64
 			i.goroutines.Go(func() { results <- i.fetchPeerCosignature(ctx, membership, member, size) })
 		}
 	}
-	for pendingCount := len(membership.Group) - 1; len(cosignatures) < neededCount && len(cosignatures)+pendingCount >= neededCount; pendingCount-- {
-		if cosignature := <-results; cosignature != nil {
-			cosignatures = append(cosignatures, *cosignature)
+	return selectCosignatures(results, len(membership.Group)-1, neededCount, i.peerCosignatures.Load().coveredSize)
+}
+
+// selectCosignatures returns neededCount of the pendingCount results, which may be nil. It waits briefly for a replacement
+// of one whose MinReadSize is above earlierSize, because a faulty member could otherwise exclude every read.
+func selectCosignatures(results <-chan *protocol.Cosignature, pendingCount, neededCount int, earlierSize uint64) (cosignatures []protocol.Cosignature, isComplete bool) {
+	var timeout <-chan time.Time
+	for deadline := time.Now().Add(collectionTimeout / 2); pendingCount > 0 && len(cosignatures)+pendingCount >= neededCount; pendingCount-- {
+		if len(cosignatures) >= neededCount {
+			if neededCount == 0 || cosignatures[neededCount-1].MinReadSize <= earlierSize {
+				break
+			}
+			timeout = time.After(time.Until(deadline))
+		}
+		select {
+		case <-timeout:
+			return cosignatures[:neededCount], true
+		case cosignature := <-results:
+			if cosignature != nil {
+				cosignatures = append(cosignatures, *cosignature)
+				slices.SortFunc(cosignatures, func(left, right protocol.Cosignature) int { return cmp.Compare(left.MinReadSize, right.MinReadSize) })
+			}
 		}
 	}
-	return cosignatures, len(cosignatures) == neededCount
+	return cosignatures[:min(len(cosignatures), neededCount)], len(cosignatures) >= neededCount
 }
 
 // fetchPeerCosignature returns nil unless member has cosigned a head of this node's log with at least size entries.

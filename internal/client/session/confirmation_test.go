@@ -8,7 +8,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -65,7 +64,21 @@ func TestOneMemberCannotExcludeEveryReadFromReports(t *testing.T) {
 	answer := buildAnswer(request, protocol.ViewMatched)
 	answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2, 3)
 	h.finishReport(request, answer)
-	testutil.ExpectFailure(t, call.Err)
+	expectError(t, call.Err, nil)
+}
+
+func TestRepeatOfAnExcludedReadIsReportedToAnotherMember(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readConfirmed()
+	h.minReadSize = protocol.MaxTreeSize
+	call := h.readKey(session.PolicyRequire, "key")
+	request := h.takeReport()
+	answer := buildAnswer(request, protocol.ViewMatched)
+	answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2)
+	h.finishReport(request, answer)
+	expectError(t, call.Err, session.ErrReadOutdated)
+	h.readKey(session.PolicyRequire, "key")
+	expectEqual(t, "member of the repeat", h.takeReport().Member, request.Member+1)
 }
 
 func TestFirstCallOfASessionTakesEveryStep(t *testing.T) {

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -30,7 +32,7 @@ type reportTally struct {
 	signed, matched, conflicting, keeping protocol.MemberSet
 	// cosigning have cosigned an extension of the view.
 	cosigning protocol.MemberSet
-	// minReadSize is the largest in their cosignatures.
+	// minReadSize is the largest that their confirmations need.
 	minReadSize uint64
 }
 
@@ -128,12 +130,21 @@ func (r *ReportRequest) VerifyAnswer(answer *protocol.ReportAnswer) (result Repo
 		if acknowledgment.Confirmation != nil {
 			cosigning, _ := r.Cosigners.VerifyDetachedConfirmation(r.Message.View.TreeHead, acknowledgment.Confirmation)
 			if result.cosigning |= cosigning; cosigning != 0 {
-				result.minReadSize = max(result.minReadSize, acknowledgment.Confirmation.Confirmation.GetMinReadSize())
+				result.minReadSize = max(result.minReadSize, findQuorumMinReadSize(r.Cosigners.Group, &acknowledgment.Confirmation.Confirmation))
 			}
 		}
 	}
 	result.hasEvidence = answer.Evidence != nil && !r.Message.OmitsEvidence && r.Cosigners.Log.VerifyEvidence(answer.Evidence) == nil
 	return result
+}
+
+// findQuorumMinReadSize is GetMinReadSize of the quorum with the smallest claims, which would confirm by itself, or of all cosignatures if they are fewer.
+func findQuorumMinReadSize(group protocol.AggregatorGroup, confirmation *protocol.Confirmation) uint64 {
+	sizes := map[uint64]uint64{}
+	for _, cosignature := range confirmation.Cosignatures {
+		sizes[cosignature.Member] = max(sizes[cosignature.Member], cosignature.MinReadSize)
+	}
+	return slices.Sorted(maps.Values(sizes))[min(len(sizes), group.Quorum())-1]
 }
 
 // IsShareable reports whether the result holds for every report of the same view, whatever its receipts.

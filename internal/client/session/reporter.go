@@ -278,6 +278,9 @@ func (c *Core) TrustReport(now time.Duration, request *ReportRequest) {
 		s.deferredResults = append(s.deferredResults, func(now time.Duration) { c.TrustReport(now, request) })
 		return
 	}
+	if !sent.isTrusted && sent.minReadSize > view.Size && c.reporter.member%len(sent.cosigners.Group) == request.Member {
+		c.reporter.member++ // The read is repeated, and a faulty member would exclude each repeat too.
+	}
 	switch sent.isTrusted = true; {
 	case !c.log.isCosigning(sent.cosigners.ConfigurationSequence):
 		if sent.view != nil {

@@ -143,3 +143,20 @@ test("receipts that get status 429 do not keep the later ones from the aggregato
     await network.uploadReceipts(getElement(network.getCosigners().group, 0), "/v1/receipts", [Uint8Array.of(0), Uint8Array.of(1)]);
     assert.deepEqual(sentIndexes, [0, 1, 0]);
   }));
+
+test("the report after one whose confirmation excludes its reads goes to another member", (context) =>
+  runInVirtualTime(context, async () => {
+    context.mock.method(Report.prototype, "addAnswer", function (this: Report) {
+      for (const member of [0, 1, 2]) this.cosigning.add(member);
+      if (this.view.size === 2) this.cosigners.log.minReadSize = this.view.size + 1;
+      return Promise.resolve();
+    });
+    const { confirmer, requests, stop } = assembleReporter(context, () => Promise.resolve(new Uint8Array()));
+    for (let size = 1; size <= 4; size++, await sleep(2000)) confirmer.addView({ ...awaitedView, checkpoint: { ...checkpoint, size } }, []);
+    const hosts = requests.map(({ host }) => host);
+    assert.deepEqual(
+      hosts.map((host) => hosts.indexOf(host)),
+      [0, 0, 2, 2],
+    );
+    await stop();
+  }));

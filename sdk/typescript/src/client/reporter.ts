@@ -188,6 +188,8 @@ export class Reporter {
     const busyDelayMs = BUSY_DELAY_MS * (1 + Math.random());
     const stays = hasFailed && !this.#isClosing && performance.now() + busyDelayMs + BUSY_DELAY_MS < busyUntil;
     this.#stayUntil = stays ? busyUntil : 0;
+    // An excluded read is repeated, and a faulty member would exclude each repeat too.
+    if (!hasFailed && attempt.some(({ cosigners, view }) => cosigners.log.minReadSize > view.size)) this.#rank++;
     if (!stays) [this.#failureCount, this.#rank] = hasFailed ? [this.#failureCount + 1, this.#rank + 1] : [0, this.#rank];
     const doublingCount = Math.floor(this.#failureCount / getElement(attempt, 0).cosigners.group.length) - 1;
     const isCallWaiting = this.#reports.some((report) => report.isOpen && report.isAwaited && !report.isDecided);
