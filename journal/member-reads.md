@@ -26,6 +26,7 @@ Member 2 does the same, and finds the heads of 1 and 3 in its log, as member 1 t
 Cosigning survives this only because the recovered view of the main branch suspends it.
 
 So a member must once have had no missing view while it knew of no evidence, or else contain the heads of all its peers. The cost is that a member which restarts after a conviction answers only once every peer has been up.
+Neither the manual nor `status` said so. The rule stays, since every weaker one that was tried gave stale reads, and both now name it.
 
 The simulator's check had a flaw too. It took any agreeing member's position for that of the result, and failed when two members knew the write to be confirmed and the third had it on another branch. That result is right.
 

@@ -29,6 +29,7 @@ An aggregator's first start moves the values in `generation-N/values/` of earlie
 room for a second copy of the values of up to 32 KiB. The node then fetches the values that trailed their entries. `later-writes.jsonl` has the further outcomes `dropped` and `forced`.
 
 The state of an aggregator's log store ends with a proposal while its entries are beyond its checkpoint. A state without one opens unchanged.
+An aggregator's suspension ends with a proposal while it retains the head of a replaced log. One without it opens unchanged.
 
 These are created when absent: a node's `node.probe`, a validator's record times, the Go SDK's URLs of acknowledging aggregators, the progress of the hash backfill in a log store, a mirror's `ledger.json`, `target.json` and `as_of`, and the keys under which an SDK keeps
 the log's status, the first unconfirmed operation, the versions that it has seen, its last scheduled attestation, the coverage of an attestation that still has receipts to deliver, which attestations are matched, operations' receipts, the round trip, edges and TLS tickets. `history.jsonl` and `report.json` have new optional fields.

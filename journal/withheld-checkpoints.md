@@ -56,4 +56,7 @@ The provider then commits to a shorter prefix of the first branch, and member 2 
 Its summaries no longer have the other proposal, so its peers stopped reporting `overdue`, and it had no reason to join them.
 
 A member now keeps a peer's proposal until its log contains it or a commitment reaches its size. A member with a replaced branch beyond the latest commitment joins f+1 `overdue` reports.
-The proposal is only in memory, so a restart of member 0 or 1 brings the wait back. That needs the proposal stored with the retained head, and is a known issue. The epoch is never `consistent` in either case.
+That proposal was only in memory, so a restart of member 0 or 1 brought the wait back. The epoch was never `consistent` in either case.
+
+Storing it at members 0 and 1 would need a write for each slow peer, and would miss a branch that was replaced between two polls. So member 2 stores it with its retained head, and keeps showing both in its summaries.
+Its cosignature is gone by then, so a last head outside the log now stands for it. A faulty member could already invent the cosignature, and still cannot invent the proposal. `TestOmittedHeadIsOverdueAfterAReplacedBranchAndARestart` restarts one member, and all three.

@@ -234,7 +234,9 @@ type Status struct {
 	// IsCatchingUp says that the node started with an empty disk, and gives no last head yet.
 	IsCatchingUp bool `json:"catching_up,omitempty"`
 	// IsUncertain is that of the protocol.RetireResponse that the node would give.
-	IsUncertain         bool   `json:"last_head_uncertain,omitempty"`
+	IsUncertain bool `json:"last_head_uncertain,omitempty"`
+	// AwaitsEveryPeer says that the node has started after a conviction, and answers no reads until its log has the last head of each peer.
+	AwaitsEveryPeer     bool   `json:"awaits_every_peer,omitempty"`
 	AcknowledgmentEpoch uint64 `json:"acknowledgment_epoch"`
 	// OpenViewCount counts unknown and conflicting views in memory.
 	OpenViewCount int `json:"open_views"`
@@ -273,6 +275,7 @@ func (c *Core) GetStatus() Status {
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis
 	status.IsUncertain = c.isRecovered && c.isLastHeadUncertain()
+	status.AwaitsEveryPeer = c.isAwaitingEveryPeer()
 	status.HasPeerHeads = c.isRecovered && c.hasRecoveredHeads()
 	status.IsLogBehind = lacksView || c.confirmations.isLogBehind(c.nowMillis) || (c.isRecovered && !status.HasPeerHeads)
 	if largest := c.includeOverflow(c.findLargestView(func(held *view) bool { return !held.hasEvidence }), c.header.epoch); largest != nil {

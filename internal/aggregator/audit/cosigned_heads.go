@@ -57,25 +57,32 @@ type peerProposal struct {
 	protocol.TreeHead
 	// missingMillis is the time since which the log has lacked it.
 	missingMillis uint64
+	// lastHead is the peer's when it last showed this proposal.
+	lastHead protocol.TreeHead
 }
 
 // recordPeerProposal takes an unverified proposal. It keeps an earlier one until the log contains it or a commitment reaches its size,
 // because every newer one may be beyond the log too, and because a peer that has left that branch cannot cosign this one before then.
-func (c *Core) recordPeerProposal(peer protocol.PublicKey, proposal protocol.Proposal) {
+func (c *Core) recordPeerProposal(peer protocol.PublicKey, proposal protocol.Proposal, lastHead protocol.TreeHead) {
 	isOpen := func(head protocol.TreeHead) bool {
 		return c.tip != nil && head.Size > c.tip.LatestCommitment().Size && !c.containsHead(head)
 	}
 	if !isOpen(c.peerProposals[peer].TreeHead) && isOpen(proposal.Head) && c.config.Identity.VerifyProposal(proposal) == nil {
-		c.peerProposals[peer] = peerProposal{proposal.Head, c.nowMillis}
+		c.peerProposals[peer] = peerProposal{TreeHead: proposal.Head, missingMillis: c.nowMillis}
+	}
+	if known := c.peerProposals[peer]; known.TreeHead == proposal.Head {
+		known.lastHead = lastHead
+		c.peerProposals[peer] = known
 	}
 }
 
-// hasOtherBranch reports whether a member cosigns outside the log, and the server has proposed a head beyond committedSize that the log lacks.
+// hasOtherBranch reports whether a member cosigns or has stopped outside the log, and the server has proposed a head beyond committedSize that the log lacks.
 // A faulty member can invent the cosignature but not the proposal. One that a restore has abandoned counts only until a commitment reaches its size.
 func (c *Core) hasOtherBranch(committedSize uint64) bool {
 	for _, proposal := range c.peerProposals {
-		if proposal.Size > committedSize && c.nowMillis >= proposal.missingMillis+behindDelayMillis && !c.containsHead(proposal.TreeHead) {
-			return c.confirmations.countUnmatchedMembers(c.nowMillis) > 0
+		if proposal.Size > committedSize && c.nowMillis >= proposal.missingMillis+behindDelayMillis && !c.containsHead(proposal.TreeHead) &&
+			(c.confirmations.countUnmatchedMembers(c.nowMillis) > 0 || (proposal.lastHead.Size > committedSize && !c.containsHead(proposal.lastHead))) {
+			return true
 		}
 	}
 	return false

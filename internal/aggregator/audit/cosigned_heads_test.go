@@ -1,12 +1,10 @@
 package audit_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -108,16 +106,17 @@ func TestOmittedHeadIsOverdueAfterTheOtherBranchIsReplaced(t *testing.T) {
 }
 
 func TestOmittedHeadIsOverdueAfterAReplacedBranchAndARestart(t *testing.T) {
-	c := replaceOtherBranch(t)
-	c.startMember(c.members[0])
-	c.finishEpoch(3)
-	var err error
-	if verdicts, _ := c.listFinalRecords(); len(verdicts) == 0 {
-		err = errors.New("epoch 0 has no verdict")
-	} else if verdicts[0].Outcome != protocol.Unverified {
-		t.Fatalf("epoch 0 is %s; expected unverified", verdicts[0].Outcome)
+	for _, restartedCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(restartedCount, " members restart"), func(t *testing.T) {
+			c := replaceOtherBranch(t)
+			c.runBlocks(1)
+			for _, m := range c.members[:restartedCount] {
+				c.startMember(m)
+			}
+			c.finishEpoch(1)
+			c.requireOutcomes("unverified:commitment_missing", "unverified:commitment_missing")
+		})
 	}
-	testutil.ExpectFailure(t, err)
 }
 
 // Members 0 and 1 cosign a head of an honest provider, which member 2 gets only after epoch 1. Faulty member 3 reports

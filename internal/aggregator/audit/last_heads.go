@@ -83,6 +83,14 @@ func (c *Core) getLastHead() protocol.TreeHead {
 	return head
 }
 
+// getLastProposal returns a proposal that extends getLastHead, or else the log, or zero.
+func (c *Core) getLastProposal() protocol.Proposal {
+	if c.lacksRetainedHead() && c.suspension.retainedProposal != nil {
+		return *c.suspension.retainedProposal
+	}
+	return c.config.Log.GetStatus().Proposal
+}
+
 // lacksRetainedHead reports whether the log's head before the latest snapshot may be confirmed, and is not known to be in the log.
 func (c *Core) lacksRetainedHead() bool {
 	retained := c.suspension.retained
@@ -100,7 +108,7 @@ func (c *Core) lacksRetainedHead() bool {
 }
 
 func (c *Core) dropRetainedHead() {
-	c.suspension.retained = protocol.TreeHead{}
+	c.suspension.retained, c.suspension.retainedProposal = protocol.TreeHead{}, nil
 	c.putSuspension()
 }
 
@@ -111,6 +119,7 @@ func (c *Core) retainLastHead() {
 			return
 		}
 	}
-	c.suspension.retained = c.getLastHead()
+	proposal := c.getLastProposal()
+	c.suspension.retained, c.suspension.retainedProposal = c.getLastHead(), &proposal
 	c.putSuspension()
 }

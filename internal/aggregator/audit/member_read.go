@@ -72,6 +72,12 @@ func (c *Core) containsEveryPeerHead(group protocol.AggregatorGroup) bool {
 	})
 }
 
+// isAwaitingEveryPeer reports whether only containsEveryPeerHead can end this member's read suspension.
+func (c *Core) isAwaitingEveryPeer() bool {
+	membership := c.cosigner.membership
+	return membership != nil && c.tip.ConvictionCount > 0 && !c.suspension.isRetired && !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership.Group)
+}
+
 // findConfirmedPrefixSize returns the size of the longest prefix of the log that this node knows 2f+1 members to contain.
 func (c *Core) findConfirmedPrefixSize() (size uint64) {
 	if quorum := c.confirmations.getQuorum(); quorum != nil && c.containsHead(quorum[len(quorum)-1].Head) {

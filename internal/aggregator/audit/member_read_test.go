@@ -42,3 +42,24 @@ func TestPendingDeletionsStopReadsAndFollowTheLastHead(t *testing.T) {
 		t.Errorf("a read after the retirement has the error %v; expected CodeUnavailable", err)
 	}
 }
+
+func TestStatusShowsThatAMemberAwaitsEveryPeerAfterAConviction(t *testing.T) {
+	c := newCluster(t, 0)
+	fork := c.server.Fork()
+	writeKey(c.server, "key", "main")
+	c.runBlocks(2)
+	c.attestView(writeKey(fork, "key", "side"), 0, 1, 2)
+	c.finishEpoch(0)
+	c.requireOutcomes("convicted")
+	restarted, stopped := c.members[0], c.members[3]
+	stopped.core = nil
+	c.startMember(restarted)
+	for _, isAwaiting := range []bool{true, false} {
+		c.runBlocks(4)
+		_, _, err := restarted.core.ClaimRecords([]string{"key"})
+		if status := restarted.core.GetStatus(); status.AwaitsEveryPeer != isAwaiting || (err != nil) != isAwaiting {
+			t.Errorf("AwaitsEveryPeer is %t, and a read has the error %v; expected both to be %t", status.AwaitsEveryPeer, err, isAwaiting)
+		}
+		c.startMember(stopped)
+	}
+}

@@ -38,7 +38,7 @@ type Summary struct {
 	PolicySequence uint64
 	// LastHead extends every head that the sender has cosigned.
 	LastHead protocol.TreeHead
-	// Proposal extends the sender's log, or is zero.
+	// Proposal extends LastHead or the sender's log, or is zero.
 	Proposal protocol.Proposal
 	// IsComplete says that Views stand for every view that the sender holds.
 	IsComplete bool
@@ -122,7 +122,7 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 		summary.Backlog = c.listBacklog()
 	}
 	status := c.config.Log.GetStatus()
-	if summary.Proposal = status.Proposal; status.Checkpoint.Size > 0 {
+	if summary.Proposal = c.getLastProposal(); status.Checkpoint.Size > 0 {
 		summary.Views = append(summary.Views, status.Checkpoint)
 	}
 	for _, held := range slices.Backward(c.segments) {
@@ -163,7 +163,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	c.adoptDeletions(peer, summary)
 	c.forced.peerMinReadSize = max(c.forced.peerMinReadSize, summary.MinReadSize)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
-	c.recordPeerProposal(peer, summary.Proposal)
+	c.recordPeerProposal(peer, summary.Proposal, summary.LastHead)
 	if summary.Cosignature != nil {
 		c.confirmations.receiveCosignature(*summary.Cosignature, c.nowMillis)
 	}

@@ -47,6 +47,8 @@ type suspensionState struct {
 	overdueEpoch, overdueSize uint64
 	// retained is the log's head before the latest snapshot, or zero once the log is known to stand for it.
 	retained protocol.TreeHead
+	// retainedProposal extends retained, or is nil. It shows restarted peers that the server has proposed that branch.
+	retainedProposal *protocol.Proposal `sample:"-"`
 }
 
 // Code implements wire.Message.
@@ -56,6 +58,7 @@ func (s *suspensionState) Code(c *wire.Codec) {
 	c.Uint(&s.overdueEpoch)
 	c.Uint(&s.overdueSize)
 	s.retained.Code(c)
+	wire.Trailing(c, &s.retainedProposal)
 }
 
 func (c *Core) putSuspension() { c.putValue(string(kindSuspension), &c.suspension) }

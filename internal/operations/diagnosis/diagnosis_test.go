@@ -120,3 +120,11 @@ func TestEveryKindHasARunbookSection(t *testing.T) {
 		}
 	}
 }
+
+func TestAggregatorThatAwaitsEveryPeerIsNamed(t *testing.T) {
+	o := newObservation(40, 3)
+	o.AggregatorGroups[0][0].Status.AwaitsEveryPeer = true
+	if problems := Diagnose(o).Problems; len(problems) != 1 || !strings.Contains(problems[0].Detail, "answer no fallback reads") {
+		t.Errorf("the problems are %v; expected one about fallback reads", problems)
+	}
+}

@@ -92,6 +92,9 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 		slices.Sort(keys)
 		d.addProblemf(writeWithheld, "%d of %d aggregators cosign nothing until it deletes key %.1024q", len(withheld), len(group), slices.Compact(keys))
 	}
+	if waiting, _ := splitReports(group, func(status *aggregator.Status) bool { return status.AwaitsEveryPeer }); len(waiting) > 0 {
+		d.addProblemf(nodeNotReady, "%d of %d aggregators have restarted since the conviction, and answer no fallback reads until they have heard from every peer and hold its last head; start each member that is down", len(waiting), len(group))
+	}
 	cosigning, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension == "" })
 	if suspended, _ := splitReports(group, func(status *aggregator.Status) bool { return status.Suspension != "" }); len(cosigning) < getQuorum(group) && len(suspended) > 0 {
 		d.addProblemf(noConfirmation, "%d of %d aggregators cosign; one gives the reason %.200q", len(cosigning), len(group), suspended[0].Suspension)
