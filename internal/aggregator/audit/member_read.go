@@ -53,7 +53,7 @@ func (c *Core) findReadSuspension(membership *Membership) Suspension {
 		return SuspensionRetired
 	case !c.hasTakenOver(membership):
 		return SuspensionHandover
-	case c.lacksRetainedHead(), !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership.Group):
+	case c.lacksRetainedHead(), c.mayLackEarlierHead(membership):
 		return SuspensionMissingView
 	case c.lacksValues(membership):
 		return SuspensionMissingValue
@@ -61,6 +61,11 @@ func (c *Core) findReadSuspension(membership *Membership) Suspension {
 		return SuspensionUnknownPolicy
 	}
 	return ""
+}
+
+// mayLackEarlierHead reports whether the log may lack a head that this node helped to confirm before its start.
+func (c *Core) mayLackEarlierHead(membership *Membership) bool {
+	return !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership.Group)
 }
 
 // containsEveryPeerHead stands for hasCaughtUp after a conviction, when a conflicting view may be that of a victim or a confirmed one.
@@ -75,7 +80,7 @@ func (c *Core) containsEveryPeerHead(group protocol.AggregatorGroup) bool {
 // isAwaitingEveryPeer reports whether only containsEveryPeerHead can end this member's read suspension.
 func (c *Core) isAwaitingEveryPeer() bool {
 	membership := c.cosigner.membership
-	return membership != nil && c.tip.ConvictionCount > 0 && !c.suspension.isRetired && !c.cosigner.hasCaughtUp && !c.containsEveryPeerHead(membership.Group)
+	return membership != nil && c.tip.ConvictionCount > 0 && !c.suspension.isRetired && c.mayLackEarlierHead(membership)
 }
 
 // findConfirmedPrefixSize returns the size of the longest prefix of the log that this node knows 2f+1 members to contain.
