@@ -52,7 +52,7 @@ func (e *edge) forwardCall(call *inbound.Call, route string) {
 		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
 		if err != nil {
 			e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()
-			call.Fail(e.outage.convertError(err, err))
+			call.Fail(e.outage.convertForwardedError(route, err))
 			return
 		}
 		e.metrics.forwardedCalls.WithLabelValues(route, "answered").Inc()

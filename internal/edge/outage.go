@@ -40,6 +40,15 @@ func (d *outageDetector) convertError(err, fallback error) error {
 	return fallback
 }
 
+// convertForwardedError is convertError, except for a call that may wait for the servers' bucket. A retry time would make its client hold back all other reads.
+func (d *outageDetector) convertForwardedError(route string, err error) error {
+	switch route {
+	case protocol.RouteRead, protocol.RouteConfirmedRead, protocol.RouteEntries, protocol.RouteRecords:
+		return err
+	}
+	return d.convertError(err, err)
+}
+
 // watchBatch calls refuse if the batch is part of a stall. The batch goes on, or servers that stay slower than stallDelay could never end the stall.
 func (d *outageDetector) watchBatch(readCount int, refuse func()) (finish func(isAnswered bool) (isRefused bool)) {
 	d.waitingReadCount.Add(int64(readCount))

@@ -36,3 +36,11 @@ func TestOnlyAStallOfReachableServersRefusesWaitingReads(t *testing.T) {
 		})
 	}
 }
+
+func TestTimeoutOfALargeReadNamesNoRetryTime(t *testing.T) {
+	for route, isOutage := range map[string]bool{protocol.RouteConfirmedRead: false, protocol.RouteEntries: false, protocol.RouteConfirmedWrite: true} {
+		if err := new(outageDetector).convertForwardedError(route, clienterror.ErrUnavailable); protocol.HasCode(err, protocol.CodeOverloaded) != isOutage {
+			t.Errorf("a timeout of %s becomes %v", route, err)
+		}
+	}
+}
