@@ -97,7 +97,10 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (a *aggregator) open() error {
-	var err error
+	err := a.updateBallast()
+	if err != nil {
+		return err
+	}
 	if a.configurations, err = logconfig.WaitForGeneration(a.ctx, a.node, a.ledger, a.config.Generation); err != nil {
 		return err
 	}

@@ -3,36 +3,37 @@ package aggregator
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/platform/diskspace"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // The provider or a publisher can append without bound. An aggregator keeps a reserve of its disk,
 // so that it still serves what it has saved, posts reports and evidence, and answers a migration.
-const (
-	maxReserveBytes = 1 << 30
-	// A small disk keeps 1/reserveDivisor of its size.
-	reserveDivisor = 4
-)
 
 var errDiskReserve = protocol.Errorf(protocol.CodeOverloaded, "this aggregator's disk is nearly full, so it stores no further entries, values or attestations")
 
 // checkDiskReserve sets isDiskLow, isDiskFull and isReserveSpent.
 func (a *aggregator) checkDiskReserve() error {
-	usage, err := a.config.fileSystem.GetDiskUsage(a.config.DataDirectory)
+	usage, err := diskspace.Measure(a.config.fileSystem, a.config.DataDirectory)
 	if err != nil {
 		return fmt.Errorf("free space of data_directory: %w", err)
 	}
-	reserveBytes := min(maxReserveBytes, usage.TotalBytes/reserveDivisor)
-	a.log.isReserveSpent.Store(usage.AvailBytes < reserveBytes/4)
-	if isLow := usage.AvailBytes < reserveBytes*3/2; !a.log.isDiskLow.Swap(isLow) && isLow {
-		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to refuse puts", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+	a.log.isReserveSpent.Store(usage.IsSpent())
+	if isLow := usage.IsLow(); !a.log.isDiskLow.Swap(isLow) && isLow {
+		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to refuse puts", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)
 	}
-	if isFull := usage.AvailBytes < reserveBytes; !a.log.isDiskFull.Swap(isFull) && isFull {
-		a.node.Logger.Error("the disk is nearly full, so the replay and the intake pause", "free_bytes", usage.AvailBytes, "reserve_bytes", reserveBytes)
+	if isFull := usage.IsFull(); !a.log.isDiskFull.Swap(isFull) && isFull {
+		a.node.Logger.Error("the disk is nearly full, so the replay and the intake pause", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)
 	}
 	return nil
+}
+
+func (a *aggregator) updateBallast() error {
+	return diskspace.UpdateBallast(vfs.Default, a.config.DataDirectory)
 }
 
 func (a *aggregator) handleDiskLow(call *inbound.Call) {

@@ -9,12 +9,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/platform/diskspace"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
+
+const maxReserveBytes = diskspace.MaxReserveBytes
 
 // sizedFileSystem reports a large disk with freeBytes.
 type sizedFileSystem struct {

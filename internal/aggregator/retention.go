@@ -28,7 +28,7 @@ func (a *aggregator) runRetention() error {
 				prunedSize = max(prunedSize, min(size, a.log.replaceableSize.Load()))
 			}
 			if err := errors.Join(a.pruneEntries(prunedSize), a.pruneAttestations(view.final),
-				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == ""), a.freeFullDisk(view)); err != nil {
+				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == ""), a.freeFullDisk(view), a.updateBallast()); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
 		}

@@ -15,7 +15,11 @@ import (
 // enforceRetention deletes the entries and superseded values that are older
 // than Config.Retention and that a final consistent verdict covers.
 func (r *replica) enforceRetention(ctx context.Context) error {
-	return wait.Repeat(ctx, min(r.config.Retention/4, 10*time.Minute), func() error {
+	interval := min(r.config.Retention/4, 10*time.Minute)
+	if r.isDiskFull {
+		interval = min(interval, fullDiskPruneInterval)
+	}
+	return wait.Repeat(ctx, interval, func() error {
 		if view := r.ledger.view.Load(); view != nil {
 			// The last audited entry stays, because it links a snapshot to the verdict.
 			end := findExpiredEnd(r.store, max(view.final.Progress.ConsistentSize, 1)-1, time.Now().Add(-r.config.Retention))

@@ -52,6 +52,9 @@ func (s *sequencer) getStatus() *sequencing.Status { return s.status.Load() }
 
 // getRefusal returns why the replica does not serve, or "".
 func (s *sequencer) getRefusal() string {
+	if s.replica.isDiskFull {
+		return reasonDiskFull
+	}
 	if refusal := s.getStatus().Refusal; refusal != "" || s.replica.confirmer.getCheckpoint().Size > 0 {
 		return refusal
 	}

@@ -102,6 +102,8 @@ type replica struct {
 	aggregatorDisks        aggregatorDisks
 
 	storedLog wait.Value[storedLog]
+	// isDiskFull does not change after open.
+	isDiskFull bool
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
 	drainTimeout  time.Duration
@@ -114,7 +116,7 @@ type replica struct {
 // After the end of ctx it hands over the lead and answers the admitted requests, for up to a second.
 func Run(ctx context.Context, config Config) error {
 	for {
-		if err := newReplica(config, drainTimeout).serve(ctx); !errors.Is(err, errStoreObsolete) {
+		if err := newReplica(config, drainTimeout).serve(ctx); !errors.Is(err, errStoreObsolete) && !errors.Is(err, errFreeSpaceChanged) {
 			return err
 		}
 	}
@@ -167,6 +169,9 @@ func (r *replica) open(ctx context.Context) error {
 	membership, err := r.config.makeMembership(r.key)
 	if err != nil {
 		return node.ConfigError{Err: err}
+	}
+	if err := r.checkInitialSpace(); err != nil {
+		return err
 	}
 	client, err := rpc.NewClient(r.node.Genesis, rpc.Options{Dial: r.node.Dial})
 	if err != nil {
@@ -254,11 +259,7 @@ func (r *replica) run(callerCtx context.Context) error {
 		}
 		return nil
 	})
-	for _, task := range append(r.cluster.ListLoops(),
-		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
-		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks, r.appendIdleTicks,
-	) {
+	for _, task := range append(r.listTasks(), r.watchFreeSpace) {
 		group.Go(func() error { return task(ctx) })
 	}
 	err := errors.Join(group.Wait(), r.proofs.waitForCompletion(), r.slowCalls.Wait())
@@ -272,6 +273,17 @@ func (r *replica) run(callerCtx context.Context) error {
 		return errors.Join(err, durable.CreateFile(r.getPath(divergedFileName), []byte(err.Error()), 0o600))
 	}
 	return err
+}
+
+func (r *replica) listTasks() []func(context.Context) error {
+	if r.isDiskFull {
+		return r.listFullDiskTasks()
+	}
+	return append(r.cluster.ListLoops(),
+		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
+		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks, r.appendIdleTicks,
+	)
 }
 
 func (r *replica) close() (err error) {

@@ -18,7 +18,7 @@ import (
 const trailerBytes = 16
 
 const (
-	// logFileBytes is the unit in which the commit log is deleted.
+	// logFileBytes is the unit in which the commit log is deleted, unless the disk is small.
 	logFileBytes = 64 << 20
 	// A sync starts after backgroundSyncBytes of commits, so that the disk never gets a long burst.
 	backgroundSyncBytes = 1 << 20
@@ -195,6 +195,8 @@ type obsoleteFiles struct {
 	end    uint64
 	// isEveryFile says that only the active file remains, which has entries.
 	isEveryFile bool
+	// areRetained says that none is listed, because a snapshot may read them.
+	areRetained bool
 }
 
 // listObsoleteFiles returns the full files whose entries are all below firstIndex.

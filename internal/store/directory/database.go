@@ -48,8 +48,12 @@ type database struct {
 	backgroundErrors chan error
 	// isStalled says that a commit waits inside Pebble for a flush or a compaction.
 	isStalled atomic.Bool
+	// isEngineOpen says that pebble.Open has returned.
+	isEngineOpen atomic.Bool
+	// currentKeyspace is that of the current dataset, or 0.
+	currentKeyspace atomic.Uint32
 
-	// ingestMutex guards the one file of ingestTable.
+	// ingestMutex guards the files of ingestTable.
 	ingestMutex sync.Mutex
 	// commitMutex gives the commit log and Pebble the same order. It guards entryEnds.
 	commitMutex sync.Mutex
@@ -83,7 +87,7 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 			WriteStallBegin: func(pebble.WriteStallBeginInfo) { d.isStalled.Store(true) },
 			WriteStallEnd:   func() { d.isStalled.Store(false) },
 		},
-		FS: &tableFS{kvstore.ManifestSyncingFS{FS: options.FileSystem}, d.syncBeforeTable}, Logger: kvstore.EngineLogger{Logger: slog.Default()}, DisableWAL: true,
+		FS: &tableFS{kvstore.ManifestSyncingFS{FS: options.FileSystem}, d.syncBeforeTable, d.checkCompactionSpace}, Logger: kvstore.EngineLogger{Logger: slog.Default()}, DisableWAL: true,
 		FormatMajorVersion: pebble.FormatValueSeparation, // FormatNewest would convert stores at a library upgrade
 		CacheSize:          cacheBytes, MemTableSize: uint64(cacheBytes / 8), MemTableStopWritesThreshold: 6,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.
@@ -95,14 +99,25 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 	d.options.Levels[0].BlockSize = 16 << 10
 	d.options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	d.options.Experimental.DisableIngestAsFlushable = func() bool { return true } // Only Pebble's own write-ahead log would make that durable.
+	d.options.Experimental.SpanPolicyFunc = func(key []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, d.getKeyspace().findTableEnd(key), nil
+	}
 	// Hashes and signatures do not compress.
 	d.options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	d.options.EnsureDefaults()
 	err := d.recoverPanic(func() (err error) {
+		if err := d.deleteIngestFiles(); err != nil {
+			return err
+		}
 		if d.pebble, err = kvstore.OpenEngine(d.joinPath("database"), d.options); err != nil {
 			return err
 		}
-		if err := d.recoverCommits(options.logFileBytes); err != nil {
+		d.isEngineOpen.Store(true)
+		usage, err := d.measureDisk()
+		if err == nil {
+			err = d.recoverCommits(min(options.logFileBytes, usage.ReserveBytes/reserveFileCount))
+		}
+		if err != nil {
 			return errors.Join(err, d.pebble.Close())
 		}
 		return nil
@@ -113,11 +128,16 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 	return d, nil
 }
 
+func (d *database) getKeyspace() keyspace { return keyspace(d.currentKeyspace.Load()) }
+
 func (d *database) joinPath(name string) string { return d.options.FS.PathJoin(d.path, name) }
 
 // reportBackgroundError fails the database. A stalled commit cannot return that failure, so the process ends then.
 func (d *database) reportBackgroundError(err error) {
 	if kvstore.DelayRetry(d.options.Logger, err) {
+		return
+	}
+	if errors.Is(err, errCompactionSpace) && !d.isStalled.Load() {
 		return
 	}
 	if d.isStalled.Load() {

@@ -69,6 +69,7 @@ func (s *Store) activate(next *dataset, changes *batch) error {
 	if err := next.commit(changes, next.state.Load(), true); err != nil {
 		return err
 	}
+	s.database.currentKeyspace.Store(uint32(next.keyspace))
 	var unscannedSize uint64
 	if s.options.MayLackValues {
 		unscannedSize = max(1, next.state.Load().Head.Size)

@@ -12,25 +12,10 @@ import (
 // Prune drops the entries below belowIndex, the superseded values that they
 // hold, and every unreferenced blob. Log hashes, current records and
 // registrations stay. It blocks the writer only for single commits and
-// deletions, so it may run in its own goroutine.
+// deletions, so it may run in its own goroutine. On a disk without any room it may keep entries for a later call.
 func (s *Store) Prune(belowIndex uint64) error {
-	pruned := s.current.Load()
-	size := pruned.state.Load().Head.Size
-	if err := s.storeRecords(pruned, size, min(size, belowIndex)); err != nil {
-		return err
-	}
-	var files obsoleteFiles
-	err := s.runWriter(func(current *dataset) error {
-		next, changes := *current.state.Load(), s.database.newBatch()
-		if next.raiseFirstIndex(changes, min(belowIndex, next.recordsSize)); s.snapshotCount == 0 {
-			files = s.database.listObsoleteFiles(min(next.FirstIndex, next.getFirstNeededIndex()))
-		}
-		return current.commit(changes, &next, false)
-	})
+	files, err := s.pruneEntries(belowIndex)
 	if err != nil {
-		return err
-	}
-	if err := s.database.deleteFiles(files); err != nil {
 		return err
 	}
 	scanned := s.current.Load()
@@ -53,6 +38,38 @@ func (s *Store) Prune(belowIndex uint64) error {
 		return err
 	}
 	return s.deleteUnusedBlobs(hashes)
+}
+
+// pruneEntries stores the records that the entries below belowIndex hold, and deletes those entries.
+func (s *Store) pruneEntries(belowIndex uint64) (obsoleteFiles, error) {
+	pruned := s.current.Load()
+	held := pruned.state.Load()
+	usage, err := s.database.measureDisk()
+	if err != nil {
+		return obsoleteFiles{}, err
+	}
+	if byteCount, _ := s.database.findUnstoredFiles(held.recordsSize); byteCount > getSpareBytes(usage) {
+		return s.pruneInSteps(pruned, min(held.Head.Size, belowIndex))
+	}
+	if err := s.storeRecords(pruned, held.Head.Size, min(held.Head.Size, belowIndex)); err != nil {
+		return obsoleteFiles{}, err
+	}
+	return s.deleteEntries(belowIndex)
+}
+
+// deleteEntries deletes the entries below belowIndex whose records are stored, and returns the files that it has removed.
+func (s *Store) deleteEntries(belowIndex uint64) (files obsoleteFiles, err error) {
+	if err := s.runWriter(func(current *dataset) error {
+		next, changes := *current.state.Load(), s.database.newBatch()
+		next.raiseFirstIndex(changes, min(belowIndex, next.recordsSize))
+		if files.areRetained = s.snapshotCount > 0; !files.areRetained {
+			files = s.database.listObsoleteFiles(min(next.FirstIndex, next.getFirstNeededIndex()))
+		}
+		return current.commit(changes, &next, false)
+	}); err != nil {
+		return files, err
+	}
+	return files, s.database.deleteFiles(files)
 }
 
 // raiseFirstIndex adds the deletion of the entries below belowIndex to changes.

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"context"
+	"errors"
 	"time"
 )
 
@@ -23,10 +24,35 @@ func (d *database) expireQuietFiles(records, log keyspace) error {
 	return d.runWrite(func() error {
 		err := d.flush() // Compact would wait for its own flush for ever if the disk is full.
 		for _, prefix := range [][2]byte{{byte(records), kindRecord}, {byte(records), kindLateValue}, {byte(log), kindSegment}} {
-			if begin, end := keyspace(prefix[0]).getKindBounds(prefix[1]); err == nil {
-				err = d.pebble.Compact(context.Background(), begin, end, false)
+			if err == nil {
+				err = d.compactPartitions(prefix, 0, partitionCount)
 			}
+		}
+		if errors.Is(err, errCompactionSpace) {
+			return nil
 		}
 		return err
 	})
+}
+
+// compactPartitions compacts the keys with prefix whose next byte is in [first, end), in parts that the free space allows.
+func (d *database) compactPartitions(prefix [2]byte, first, end int) error {
+	beginKey, endKey := keyspace(prefix[0]).getKindBounds(prefix[1])
+	if beginKey = append(beginKey, byte(first)); end < partitionCount {
+		endKey = append(prefix[:], byte(end))
+	}
+	byteCount, estimateErr := d.pebble.EstimateDiskUsage(beginKey, endKey)
+	usage, err := d.measureDisk()
+	switch err = errors.Join(err, estimateErr); {
+	case err != nil:
+		return err
+	case end-first > 1 && byteCount > max(getSpareBytes(usage), min(usage.FreeBytes, usage.ReserveBytes)/compactionFloorDivisor):
+		if err := d.compactPartitions(prefix, first, (first+end)/2); err != nil {
+			return err
+		}
+		return d.compactPartitions(prefix, (first+end)/2, end)
+	case byteCount > usage.FreeBytes/4:
+		return nil
+	}
+	return d.pebble.Compact(context.Background(), beginKey, endKey, false)
 }

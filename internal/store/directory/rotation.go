@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -80,26 +81,25 @@ func (d *deferredRecords) planStep(size, requiredSize, keyCount uint64) (*rotati
 			step.next[index], step.partitions[index] = d.scannedSize, d.partitions[index]
 		}
 	}
-	d.stepBytes = 0
 	return step, nil
 }
 
 // ingestRecords makes the log and then the records of the step durable.
 func (s *rotationStep) ingestRecords() error {
-	var writes []deferredWrite
+	return s.owner.database.ingestTable(s.visitPairs)
+}
+
+// visitPairs visits the records of the step in order. The caller has acquired the database.
+func (s *rotationStep) visitPairs(visit func(key, value []byte) error) error {
+	encoder := &recordEncoder{deferredRecords: s.owner}
 	for index := range s.partitions {
-		writes = append(writes, s.partitions[index].sortWrites()...)
-	}
-	if len(writes) == 0 {
-		return nil
-	}
-	return s.owner.database.ingestTable(func(add func(key, value []byte) error) (err error) {
-		encoder := &recordEncoder{deferredRecords: s.owner}
-		for index := 0; index < len(writes) && err == nil; index++ {
-			err = encoder.visitPair(&writes[index], add)
+		for _, write := range s.partitions[index].sortWrites() {
+			if err := encoder.visitPair(&write, visit); err != nil {
+				return err
+			}
 		}
-		return err
-	})
+	}
+	return nil
 }
 
 // putRotation adds the result of ingestRecords to changes. It returns the log size up to which all records are then stored.
@@ -117,7 +117,7 @@ func (d *deferredRecords) finishStep(step *rotationStep) {
 			d.partitions[index] = partition{}
 		}
 	}
-	d.rotation, d.listing = step.next, nil
+	d.rotation, d.listing, d.stepBytes = step.next, nil, 0
 }
 
 // advanceRotation takes the due steps in the background, after the writer has appended byteCount more bytes.
@@ -129,14 +129,31 @@ func (s *Store) advanceRotation(current *dataset, byteCount int) {
 	}
 }
 
-// storeRecords is deferredRecords.store for source. It does nothing once another dataset is current.
-func (s *Store) storeRecords(source *dataset, size, requiredSize uint64) error {
-	if s.options.GetAgreedSize != nil && s.options.MayLackValues {
-		size = min(size, max(s.options.GetAgreedSize(), requiredSize))
-	} else if s.options.GetAgreedSize != nil {
-		size = min(size, max(s.options.GetAgreedSize(), requiredSize, size-min(size, maxLinkEntries)))
+// getStorableSize returns the size up to which the writes of a log of size entries may replace the stored records.
+func (s *Store) getStorableSize(size, requiredSize uint64) uint64 {
+	if s.options.GetAgreedSize == nil {
+		return size
+	} else if s.options.MayLackValues {
+		return min(size, max(s.options.GetAgreedSize(), requiredSize))
 	}
-	err := source.deferred.store(size, requiredSize, source.state.Load().KeyCount, func(step *rotationStep) error {
+	return min(size, max(s.options.GetAgreedSize(), requiredSize, size-min(size, maxLinkEntries)))
+}
+
+// storeRecords is deferredRecords.store for source. It stops while the disk is as full as its owner lets appends make it, because no step frees space.
+func (s *Store) storeRecords(source *dataset, size, requiredSize uint64) error {
+	return s.runRotation(source, func(run func(*rotationStep) error) error {
+		return source.deferred.store(s.getStorableSize(size, requiredSize), requiredSize, source.state.Load().KeyCount, func(step *rotationStep) error {
+			if usage, err := s.database.measureDisk(); err == nil && (usage.IsSpent() || (usage.IsLow() && s.options.MayLackValues)) {
+				return errStopScan
+			}
+			return run(step)
+		})
+	})
+}
+
+// runRotation gives takeSteps the function that performs a step of source. It does nothing once another dataset is current.
+func (s *Store) runRotation(source *dataset, takeSteps func(run func(*rotationStep) error) error) error {
+	err := takeSteps(func(step *rotationStep) error {
 		if err := step.ingestRecords(); err != nil {
 			return err
 		}
@@ -149,7 +166,7 @@ func (s *Store) storeRecords(source *dataset, size, requiredSize uint64) error {
 			return current.commit(changes, &next, false)
 		})
 	})
-	if err == nil {
+	if err == nil || errors.Is(err, errStopScan) {
 		return nil
 	}
 	// The writer deletes the entries of source before it publishes the next dataset.
