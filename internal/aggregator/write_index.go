@@ -41,7 +41,7 @@ type writeLookup struct {
 
 func (l writeLookup) getID() writeID { return writeID{protocol.HashKey(l.key), l.version} }
 
-// writeIndex locates old writes. A lookup reads up to 1,024 entries, and the server chooses which ones its
+// writeIndex locates old writes. A lookup may read many entries, and the server chooses which ones its
 // receipts need. So one goroutine runs them, outside the core's mutex and with equal shares for the core and the uploads.
 type writeIndex struct {
 	// stalledCheckpointSize is that of a checkpoint for whose successor an upload has waited in vain.

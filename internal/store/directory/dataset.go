@@ -18,6 +18,7 @@ type dataset struct {
 	hashes                *hashTree
 	trie                  *trie.Trie
 	cache                 *recordCache
+	linkCache             *linkCache
 	deferred              *deferredRecords
 	registry              registry
 }
@@ -95,7 +96,7 @@ func (s *Store) loadDataset(stored state) (*dataset, error) {
 	loaded := &dataset{
 		database: s.database, keyspace: stored.keyspace, logKeyspace: stored.logKeyspace,
 		hashes: newHashTree(s.database, stored.logKeyspace, hashBase),
-		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes),
+		trie:   trie.New(), cache: newRecordCache(s.options.CacheBytes), linkCache: newLinkCache(),
 		registry: registry{map[registrationID]*protocol.Write{}, map[string]*protocol.Write{}, map[string]*protocol.Write{}, s.options.Log},
 	}
 	loaded.hashes.startLoad = func(err error) { s.startTileLoad(err, loadForClient) }

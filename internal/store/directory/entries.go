@@ -5,9 +5,6 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// maxChainSteps bounds the entries that FindWrite reads, which reaches about 60,000 versions back.
-const maxChainSteps = 1024
-
 // scanEntries visits the entries in [begin, end) without checking their hashes. At a missing one it returns CodePruned, or errInGap.
 func (d *dataset) scanEntries(begin, end uint64, visit func(index uint64, entry *storedEntry) error) error {
 	return d.database.scanEntries(d.database.scan, d.logKeyspace, begin, end, d.hashes.hasGaps.Load(), visit)
@@ -81,53 +78,55 @@ const LatestVersion = 0
 
 // FindWrite returns the entry that wrote or skipped version of key. It returns
 // CodeNotFound if the key has not reached that version, and CodePruned if the
-// entry is not retained or is more than about 60,000 versions old.
+// entry is not retained. The first search for an old version reads about one entry for each skipInterval later ones.
 func (s *Store) FindWrite(key string, version uint64) (protocol.IndexedEntry, error) {
 	var holder *dataset
-	var position links
-	var positionVersion uint64
+	var latest versionLinks
 	keyHash := protocol.HashKey(key)
 	if err := s.runReader(func(current *dataset) error {
 		if leaf := current.trie.Find(&keyHash); leaf != nil {
-			holder, position, positionVersion = current, links{leaf.EntryLink.Get(), leaf.SkipLink.Get()}, leaf.Version
+			holder, latest = current, versionLinks{links{leaf.EntryLink.Get(), leaf.SkipLink.Get()}, leaf.Version}
 		}
 		return nil
 	}); err != nil {
 		return protocol.IndexedEntry{}, err
 	}
-	if holder == nil || version > positionVersion {
-		return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodeNotFound, "key %q has version %d; requested version %d", key, positionVersion, version)
+	if holder == nil || version > latest.version {
+		return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodeNotFound, "key %q has version %d; requested version %d", key, latest.version, version)
 	}
 	if version == LatestVersion {
-		version = positionVersion
+		version = latest.version
 	}
-	return holder.followLinks(key, version, position, positionVersion)
+	return holder.followLinks(key, keyHash, version, latest)
 }
 
-// followLinks walks back to version from position, which holds the links of key at positionVersion.
-func (d *dataset) followLinks(key string, version uint64, position links, positionVersion uint64) (protocol.IndexedEntry, error) {
+// followLinks walks back to version from the latest position of key, or from a cached one. Each step lowers the position's version or raises firstIndex.
+func (d *dataset) followLinks(key string, keyHash protocol.Hash, version uint64, latest versionLinks) (protocol.IndexedEntry, error) {
 	firstIndex := d.state.Load().FirstIndex
-	for range maxChainSteps {
-		link, usesSkip := position.entry, position.skip > firstIndex && positionVersion/skipInterval*skipInterval >= version
+	position, isCached := d.linkCache.findPosition(keyHash, version, latest)
+	for stepCount := 1; ; stepCount++ {
+		link, usesSkip := position.entry, position.skip > firstIndex && position.version/skipInterval*skipInterval >= version
 		if usesSkip {
 			link = position.skip
 		}
 		if link <= firstIndex {
-			break
+			return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
+		}
+		if stepCount%linkCacheInterval == 0 && (isCached || stepCount >= minCachedSteps) {
+			d.linkCache.addPosition(keyHash, position)
 		}
 		entry, stored, err := d.readEntry(link - 1)
 		switch write := entry.Write; {
 		case err != nil:
 			return protocol.IndexedEntry{}, err
-		case write == nil || write.Key != key || write.Version > positionVersion || (!usesSkip && write.Version != positionVersion):
-			return protocol.IndexedEntry{}, corruptf("entry %d does not lead to version %d of key %q", link-1, positionVersion, key)
+		case write == nil || write.Key != key || write.Version > position.version || (!usesSkip && write.Version != position.version):
+			return protocol.IndexedEntry{}, corruptf("entry %d does not lead to version %d of key %q", link-1, position.version, key)
 		case write.HoldsVersion(version):
 			return protocol.IndexedEntry{Index: link - 1, Entry: entry}, nil
 		case write.Version > version:
-			position, positionVersion = stored.previous, write.GetPreviousVersion()
+			position = versionLinks{stored.previous, write.GetPreviousVersion()}
 		default: // A forced deletion has skipped the multiple of skipInterval. Every later link leads to the same entry.
 			firstIndex = link
 		}
 	}
-	return protocol.IndexedEntry{}, protocol.Errorf(protocol.CodePruned, "the entry of key %q version %d is not retained", key, version)
 }
