@@ -16,6 +16,7 @@ A disk with room still takes one step, because each small step adds a level of t
 
 Small steps alone would only have moved the peak. Each table spanned all keys, so its compaction rewrote the whole level below. So did each flush, whose keys lie on both sides of the records.
 Tables now end at 16 fixed boundaries, and the forced compaction divides its range by the free space. Any compaction fails and waits before it takes the last eighth of the reserve.
+With four compactions at once, the reproduction still fell from 149 to 99 MiB free, just below its reserve. So a low disk runs one at a time.
 
 The first version set those boundaries in all 254 keyspaces. Each start deletes the unused ones with one range, which would have become thousands of tables. It also paused in Pebble's error callback, which holds the mutex that commits need. Both were found by reading Pebble's source.
 

@@ -35,6 +35,7 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 		holder, _ := a.log.FindWrite(request.Key, request.Version) // Its entry has no write after an error.
 		return holder.Entry.Write
 	}
+	findHolder() // The store caches the positions of a long search, so none runs under the core's mutex.
 	err = a.receiptQueue.runInSharedStep(a, func(core *audit.Core) (err error) {
 		response, err = core.Force(request, findHolder)
 		return err

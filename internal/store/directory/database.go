@@ -50,6 +50,8 @@ type database struct {
 	isStalled atomic.Bool
 	// isEngineOpen says that pebble.Open has returned.
 	isEngineOpen atomic.Bool
+	// hasSpareSpace is true if getSpareBytes was positive at the last measureDisk.
+	hasSpareSpace atomic.Bool
 	// currentKeyspace is that of the current dataset, or 0.
 	currentKeyspace atomic.Uint32
 
@@ -92,7 +94,7 @@ func openDatabase(path string, options *Options, cacheBytes int64) (*database, e
 		CacheSize:          cacheBytes, MemTableSize: uint64(cacheBytes / 8), MemTableStopWritesThreshold: 6,
 		// The tables of a sorted load do not overlap. Without a limit on their count they stay in level 0, and the first writes rewrite them all.
 		L0CompactionThreshold: 16, L0CompactionFileThreshold: 64, L0StopWritesThreshold: 64, LBaseMaxBytes: 512 << 20, BytesPerSync: tableSyncBytes,
-		CompactionConcurrencyRange: func() (lower, upper int) { return 1, 4 },
+		CompactionConcurrencyRange: d.getCompactionConcurrency,
 	}
 	// A compaction rewrites whole tables, so those of the two levels below 0 are smaller than a partition of a large directory.
 	d.options.TargetFileSizes = [...]int64{16 << 20, 8 << 20, 8 << 20, 32 << 20, 64 << 20, 128 << 20, 256 << 20}

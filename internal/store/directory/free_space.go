@@ -24,7 +24,17 @@ const (
 )
 
 func (d *database) measureDisk() (diskspace.Usage, error) {
-	return diskspace.Measure(d.options.FS, d.path)
+	usage, err := diskspace.Measure(d.options.FS, d.path)
+	d.hasSpareSpace.Store(getSpareBytes(usage) > 0)
+	return usage, err
+}
+
+// getCompactionConcurrency allows one compaction on a low disk, because each holds a second copy of its tables.
+func (d *database) getCompactionConcurrency() (lower, upper int) {
+	if d.hasSpareSpace.Load() {
+		return 1, 4
+	}
+	return 1, 1
 }
 
 // getSpareBytes returns how much may be copied at once without coming near the reserve.
