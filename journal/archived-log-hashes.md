@@ -33,4 +33,4 @@ One unprovable view also failed the whole list of ledger transactions, with the 
 ## Not solved
 
 A new node still copies every hash through its peers, and uploads them again. A new aggregator does so by proofs, one tile at a time, which is too slow for a year of history.
-The simulator has no bucket; the rules are tested on the core and with processes.
+The simulator [got archived hashes later](lookups-of-log-hashes.md).

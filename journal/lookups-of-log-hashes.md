@@ -26,6 +26,11 @@ A hash is present, beyond the log, pruned, archived or corrupt. "Archived" came 
 
 The last five are from reading the code.
 
+## The simulator
+
+Its logs had no archived state, which is why 20,000 seeds missed all three. The workload `archive` hides every audited tile until a delayed load, forgets the loads at a restart, and in half of the seeds never loads for a server. The faulty aggregator replays the oldest checkpoints as views, cosignatures and pages.
+Two mutants remove the rules of the cores, and the first three seeds catch both. The follower is not a core, so only its own test covers it.
+
 ## Review of the errors that stop a node
 
 Besides these, a node stops for a failed write, `ErrCorrupt`, a root that a majority outvotes, and a ledger state or genesis file that over a third of the validators vouch for and that it cannot use. A listing or snapshot that fails its checks is `ErrWrongData`. No single peer can cause any of them.

@@ -75,7 +75,7 @@ func (a *aggregator) start() {
 		stored = append(stored, effect.Write{Key: key, Value: a.disk.durable[key]})
 	}
 	config := audit.Config{
-		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: &a.policies,
+		Genesis: w.genesis, Identity: w.identity, Key: aggregatorKeys[a.index], Log: archivingLog{&a.policies, newHashArchive(w, a.process, false)},
 		SummarizeEpoch: a.summarizeEpoch, ScanStored: a.scanStored, Limits: w.plan.auditLimits,
 	}
 	core, err := audit.New(config, stored)

@@ -17,6 +17,8 @@ type byzantineAggregator struct {
 	follower   *follower
 	reconciler *poster.Reconciler
 	lies
+	// oldLogs are earlier states of the provider's log, in order.
+	oldLogs []logCopy
 }
 
 type lies struct {
@@ -70,6 +72,7 @@ func (b *byzantineAggregator) start() {
 func (b *byzantineAggregator) tick() {
 	w := b.world
 	if update, hasUpdate := b.follower.takeUpdate(); hasUpdate {
+		b.recordOldMessages()
 		transactions := b.listReports(&update)
 		if b.forgesEvidence && w.main.checkpoint.Size > 1 && w.drawChance(0.1) {
 			transactions = append(transactions, b.forgeTransaction(update.Tip.OpenEpoch))
@@ -140,6 +143,7 @@ func (b *byzantineAggregator) summarize() (*audit.Summary, bool) {
 	if b.forgesEvidence && b.world.main.checkpoint.Size > 1 && b.world.drawChance(0.05) {
 		summary.Views, summary.Evidence = []protocol.Checkpoint{b.forgeView()}, []audit.ViewEvidence{{Evidence: *b.forgeEvidence()}}
 	}
+	b.addOldMessages(summary)
 	if d := b.world.adversary; d.usesTactic(tacticGossip, 0.3) {
 		for _, receipt := range d.listRecentReceipts() {
 			summary.Views = append(summary.Views, receipt.Checkpoint)
@@ -195,6 +199,9 @@ func (b *byzantineAggregator) retire([]byte) (*protocol.RetireResponse, bool) {
 
 // getSource implements logSource. The faulty aggregator passes on what the provider serves to anybody, but only in order to delay it.
 func (b *byzantineAggregator) getSource(aggregatorIndex int) (source logCopy, isServed bool) {
+	if old, isFound := b.drawOldLog(); isFound {
+		return old, true
+	}
 	source, isServed = b.world.endpoints[0].getSource(aggregatorIndex)
 	return source, isServed && b.world.plan.hasTactic(tacticSlowSource)
 }

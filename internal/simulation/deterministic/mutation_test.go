@@ -59,7 +59,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		{WorkloadFaults, quorumMutants}, {WorkloadAdversary, adversaryMutants}, {WorkloadCluster, serverMutants}, {WorkloadFaults, clientMutants}, {WorkloadProposals, proposalMutants},
 		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadReports, reportMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 		{WorkloadForcing, forcingMutants}, {WorkloadFaults, statusMutants}, {WorkloadAudit, memberReadMutants}, {WorkloadConfirmation, memberReadCheatMutants}, {WorkloadForcing, memberReadForcingMutants},
-		{WorkloadSlowSource, slowSourceMutants}, {WorkloadWriters, writerMutants}, {WorkloadHandover, policyMutants}, {WorkloadClocks, clockMutants},
+		{WorkloadSlowSource, slowSourceMutants}, {WorkloadWriters, writerMutants}, {WorkloadHandover, policyMutants}, {WorkloadArchive, archiveMutants}, {WorkloadClocks, clockMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })

@@ -95,6 +95,7 @@ type plan struct {
 	bounds
 	clusterPlan
 	handoverPlan
+	archivePlan
 }
 
 // directedSeedPeriod is the number of consecutive seeds of which four have a schedule that is aimed at one rule.
@@ -148,6 +149,8 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	switch workload {
 	case WorkloadCluster:
 		p.addClusterFaults(random)
+	case WorkloadArchive:
+		p.addArchives(random)
 	case WorkloadForcing:
 		p.drawForcingPlan(seed, random)
 	case WorkloadReports:

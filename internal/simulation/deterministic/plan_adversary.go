@@ -36,6 +36,8 @@ const (
 	WorkloadWriters Workload = "writers"
 	// WorkloadClocks pauses validators, also while the ledger's slots lead their clocks.
 	WorkloadClocks Workload = "clocks"
+	// WorkloadArchive moves audited hashes to buckets, and has a faulty aggregator that replays old messages.
+	WorkloadArchive Workload = "archive"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.
@@ -48,6 +50,9 @@ func selectWorkload(seed uint64) Workload {
 	}
 	if seed%52 == 43 {
 		return WorkloadClocks
+	}
+	if seed%52 == 7 {
+		return WorkloadArchive
 	}
 	if seed%11 == 10 {
 		return WorkloadAudit

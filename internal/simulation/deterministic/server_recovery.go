@@ -89,6 +89,9 @@ func (a *aggregator) compareLog(request api.CompareRequest) (*api.LogComparison,
 // compareLog implements member. It hides its log, or offers every proposed entry without the values, or a forged one.
 func (b *byzantineAggregator) compareLog(request api.CompareRequest) (*api.LogComparison, bool) {
 	w, size := b.world, b.world.main.getSize()
+	if old, isFound := b.drawOldLog(); isFound {
+		return &api.LogComparison{IsRecovered: true, Size: old.size, Prefix: old.checkpoint.TreeHead, View: old.checkpoint}, b.answers
+	}
 	if !request.WithPage || request.Size >= size || w.drawChance(0.3) {
 		return &api.LogComparison{IsRecovered: true}, b.answers
 	}

@@ -41,6 +41,7 @@ type replicaMemory struct {
 	follower    *follower
 	raftLog     *raft.MemoryStorage
 	store       *branch
+	coreLog     archivingStore
 	metadata    []byte
 	savedHead   protocol.TreeHead
 	holder      *valueHolder
@@ -72,16 +73,17 @@ func (r *serverReplica) start() {
 		startMillis: w.nowMillis, raftLog: raftLog, store: r.disk.openStore(w.identity), metadata: r.disk.metadata,
 		applier: replication.NewApplier(r, applied), committer: sequencing.NewCommitter(w.genesis, w.identity, serverKey), follower: newFollower(w, r.process),
 	}
+	r.coreLog = archivingStore{r, newHashArchive(w, r.process, w.plan.isProviderBucketDown)}
 	r.replication = replication.New(replication.Config{
 		Key: r.key, Configured: r.cluster.membership, ElectionTimeout: serverElectionTimeout, Log: raftLog, HardState: hardState, Applied: applied,
 		Incarnation: 1000*r.getWallMillis() + w.random.Uint64N(1000), Seed: w.random.Uint64(), Logger: silentRaftLogger,
 	})
 	r.sequencing = sequencing.New[[]*serverRequest](sequencing.Config{
-		Key: r.key, Identity: w.identity, Configuration: &w.genesis.Log, Log: r,
+		Key: r.key, Identity: w.identity, Configuration: &w.genesis.Log, Log: r.coreLog,
 		TickInterval: serverTickInterval, ElectionTimeout: serverElectionTimeout, Seed: w.random.Uint64(),
 		MinWriteRate: w.plan.minWriteRate, UnreplayedEntries: w.plan.unreplayedEntries, SignsUnconfirmed: w.plan.signsUnconfirmed,
 	}, r.replication.GetStatus())
-	r.cosigning = cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, SigningKey: serverKey, Log: r})
+	r.cosigning = cosigning.New[releaseFunction](cosigning.Config{Key: r.key, LedgerID: w.ledgerID, Identity: w.identity, SigningKey: serverKey, Log: r.coreLog})
 	r.cosigning.SetSignsUnconfirmed(w.plan.signsUnconfirmed)
 	r.cosigning.SetConfigurations([]protocol.LogConfiguration{w.genesis.Log})
 	w.repeat(r.process, uint64(sequencing.TimerInterval.Milliseconds()), func() {
@@ -105,7 +107,7 @@ func (r *serverReplica) tick() {
 	r.cosigning.SetLedger(update.Tip, update.Final)
 	if checkpoint := r.cosigning.GetStatus().Checkpoint; r.sequencing.SetLedger(update.Tip) && checkpoint.Size > 0 {
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
-		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, checkpoint, r.ReadNode) // The next update repeats it.
+		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, checkpoint, r.coreLog.ReadNode) // The next update repeats it.
 		r.world.submitTransactions(r.process, transactions)
 	}
 }
