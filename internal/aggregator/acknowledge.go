@@ -72,6 +72,9 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err 
 	if err != nil || submitted.kind == kindViewQuery {
 		return err
 	}
+	if i.isAttestationShareUsed() {
+		return errAttestationSpace // Its views are audited all the same.
+	}
 	var isNew bool
 	submitted.configurationSequence = core.GetConfigurationSequence()
 	if submitted.epoch, isNew, err = i.archive.addAttestation(epoch, submitted); isNew {

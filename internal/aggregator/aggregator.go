@@ -52,13 +52,15 @@ type aggregator struct {
 
 	ledgerView    wait.Value[*ledgerView]
 	isLogUnlisted atomic.Bool
-	progress      wait.Value[*progress]
-	lastVerdict   atomic.Pointer[VerdictStatus]
-	status        atomic.Pointer[audit.Status]
-	cosigning     atomic.Pointer[cosigningState]
-	cosignWaiters cosignWaiters
-	probeKeys     probeKeys
-	peerBudgets   sync.Map // of peerRoute to *rate.Limiter
+	// attestationShareBytes is the latest result of getAttestationShare.
+	attestationShareBytes atomic.Int64
+	progress              wait.Value[*progress]
+	lastVerdict           atomic.Pointer[VerdictStatus]
+	status                atomic.Pointer[audit.Status]
+	cosigning             atomic.Pointer[cosigningState]
+	cosignWaiters         cosignWaiters
+	probeKeys             probeKeys
+	peerBudgets           sync.Map // of peerRoute to *rate.Limiter
 
 	receiptQueue receiptQueue
 	mutex        sync.Mutex // guards the fields below
@@ -161,7 +163,7 @@ func (a *aggregator) serve() error {
 		func() error { return a.node.Serve(a.ctx) },
 		func() error { return a.relay.Run(a.ctx) },
 		func() error { return a.writes.runLookups(a.ctx) },
-		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followTakeovers, a.followRecords, a.followLog, a.pollPeers, a.runRetention, a.releasePins,
+		a.runTicks, a.runSyncs, a.runCosigning, a.followLedger, a.followTakeovers, a.followRecords, a.followLog, a.pollPeers, a.runRetention, a.limitAttestations, a.releasePins,
 		a.intake.runVerification, a.intake.runWaiting, a.intake.runCommits,
 	} {
 		a.goroutines.Go(func() { a.stop(run()) })

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -67,6 +68,9 @@ type archive struct {
 	openForAppend func(path string) (archiveFile, error)
 	// damagedByteCount is the result of removeDamagedFrames at the start.
 	damagedByteCount int64
+	// byteCount is the size of all files. deletionMutex serializes their deletions.
+	byteCount     atomic.Int64
+	deletionMutex sync.Mutex
 	// recent indexes the latest files, oldest first. Only the last one grows.
 	recent []*epochIndex
 	// syncMutex lets sync run beside summarizeEpoch. addAttestation runs beside neither.
@@ -113,6 +117,13 @@ func (a *archive) load() error {
 	}
 	if len(epochs) > 0 {
 		a.err = a.openFile(epochs[len(epochs)-1], validBytes)
+	}
+	for _, epoch := range epochs {
+		info, err := os.Stat(a.getFilePath(epoch))
+		if err != nil {
+			return err
+		}
+		a.byteCount.Add(info.Size())
 	}
 	return a.sync() // No commit would report the failed write of an empty file's version.
 }
@@ -231,6 +242,7 @@ func (a *archive) sync() error {
 		if _, a.err = a.file.Write(a.pending); a.err == nil {
 			a.err = a.file.Sync()
 		}
+		a.byteCount.Add(int64(len(a.pending)))
 		a.pending = a.pending[:0]
 	}
 	return a.err

@@ -16,12 +16,14 @@ import (
 
 var errDiskReserve = protocol.Errorf(protocol.CodeOverloaded, "this aggregator's disk is nearly full, so it stores no further entries, values or attestations")
 
-// checkDiskReserve sets isDiskLow, isDiskFull and isReserveSpent.
+// checkDiskReserve sets isDiskLow, isDiskFull, isReserveSpent and attestationShareBytes.
 func (a *aggregator) checkDiskReserve() error {
+	attestationBytes := a.archive.byteCount.Load()
 	usage, err := diskspace.Measure(a.config.fileSystem, a.config.DataDirectory)
 	if err != nil {
 		return fmt.Errorf("free space of data_directory: %w", err)
 	}
+	a.attestationShareBytes.Store(getAttestationShare(usage, attestationBytes))
 	a.log.isReserveSpent.Store(usage.IsSpent())
 	if isLow := usage.IsLow(); !a.log.isDiskLow.Swap(isLow) && isLow {
 		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to refuse puts", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)

@@ -3,11 +3,7 @@ package aggregator
 import (
 	"errors"
 	"fmt"
-	"os"
 	"time"
-
-	"github.com/tallyrod/tallyrod/internal/contract"
-	"github.com/tallyrod/tallyrod/internal/effect"
 )
 
 const (
@@ -31,25 +27,6 @@ func (a *aggregator) runRetention() error {
 				a.deleteEarlierGenerations(view.final.Progress, a.findNotReadyReason() == ""), a.freeFullDisk(view), a.updateBallast()); err != nil {
 				return fmt.Errorf("retention: %w", err)
 			}
-		}
-	}
-	return nil
-}
-
-// pruneAttestations deletes the files of decided epochs that have not been written for AttestationRetention.
-func (a *aggregator) pruneAttestations(final *contract.LogState) error {
-	epochs, err := a.archive.listEpochs()
-	if err != nil {
-		return err
-	}
-	for _, epoch := range epochs {
-		path := a.archive.getFilePath(epoch)
-		info, err := os.Stat(path)
-		if err != nil || epoch >= min(final.NextEpoch, a.status.Load().AcknowledgmentEpoch) || time.Since(info.ModTime()) < a.config.AttestationRetention {
-			return err
-		}
-		if err := errors.Join(a.database.Apply(effect.Write{Key: makeVerdictKey(epoch)}), os.Remove(path)); err != nil {
-			return err
 		}
 	}
 	return nil
