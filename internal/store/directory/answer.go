@@ -122,7 +122,9 @@ func (s *Store) AnswerPage(request *api.PageRequest, checkpoint protocol.Checkpo
 func (s *Store) buildRetainedPage(view signedView, request *protocol.EntriesRequest) (*protocol.EntriesResponse, error) {
 	if request.Start < min(view.state.FirstIndex, view.state.Head.Size-1) {
 		// The log may have grown by proposals since a listing, whose anchor then ends the checkpoint. Pruning may have deleted it.
-		if request.Start+1 == view.size && view.size == view.state.FirstIndex {
+		// The anchor, which has no value, also verifies a listing of the state that this store has loaded.
+		isAnchor := request.Start == view.state.base.Size && !request.WithValues && !request.WithInlineValues
+		if request.Start+1 == view.state.FirstIndex && (view.size == view.state.FirstIndex || (isAnchor && request.Start > 0)) {
 			if page, err := s.buildEntriesPage(view, request, view.dataset.scanEntries); err == nil {
 				return page, nil
 			}

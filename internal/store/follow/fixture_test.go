@@ -117,6 +117,8 @@ func answerFromStore(store *directory.Store, checkpoint protocol.Checkpoint, req
 		return store.AnswerPage(request, checkpoint, protocol.Proposal{})
 	case *protocol.RecordsRequest:
 		return store.AnswerRecords(request)
+	case *protocol.RecordsAtRequest:
+		return store.AnswerRecordsAt(request)
 	}
 	return store.AnswerProof(request.(*protocol.ProofRequest), checkpoint)
 }

@@ -154,7 +154,8 @@ func (f *Follower) replayEntries(ctx context.Context) error {
 func (f *Follower) canSkipEntries() bool { return f.store.Size() < f.auditor.GetProgress().TrustedSize }
 
 func (f *Follower) loadListing(ctx context.Context) error {
-	trustedSize := f.auditor.GetProgress().TrustedSize
+	progress := f.auditor.GetProgress()
+	trustedSize := progress.TrustedSize
 	// Others have replayed what this node lacks, so the server does not withhold it.
 	f.isLoading.Store(trustedSize > 0)
 	defer f.isLoading.Store(false)
@@ -162,6 +163,16 @@ func (f *Follower) loadListing(ctx context.Context) error {
 	listing := Listing{
 		Network: f.network, Log: f.log, Store: f.store, MinimumSize: trustedSize, IsInitialState: trustedSize == 0,
 		BeforeReplace: f.auditor.BeforeReplace, VerifyHead: f.verifyListedHead,
+	}
+	// A later state could not go back to the saved one, which is all that an export can verify if the log is never saved again.
+	if saved, atSaved := progress.Saved, listing; f.store.Size() < saved.Size {
+		atSaved.MinimumSize, atSaved.IsAtMinimumSize = saved.Size, true
+		atSaved.VerifyHead = func(ctx context.Context, head protocol.TreeHead) error {
+			return f.network.CheckPrefix(ctx, head, saved)
+		}
+		if err := atSaved.Load(ctx); !IsSourceError(err) || ctx.Err() != nil {
+			return err
+		}
 	}
 	return listing.Load(ctx)
 }

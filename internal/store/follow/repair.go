@@ -42,7 +42,8 @@ func (n *Network) RunRepairs(ctx context.Context, repairer *values.Repairer, fet
 	return tasks.Wait()
 }
 
-// FetchValues is a values.FetchFunction. It asks for the page that starts with the entry of missing, and then for the one that starts with its record.
+// FetchValues is a values.FetchFunction. It asks for the page that starts with the entry of missing, and then for the one that starts with its record:
+// the latest, and if that is a later write, the one at the log size of missing.
 func (source Source) FetchValues(missing *values.Missing) (fetched []protocol.Bytes, err error) {
 	if missing.HasEntry && !missing.IsListed {
 		var page api.Page
@@ -52,8 +53,15 @@ func (source Source) FetchValues(missing *values.Missing) (fetched []protocol.By
 		}
 	}
 	var page protocol.RecordsResponse
-	if err := source(protocol.RouteRecords, &protocol.RecordsRequest{After: DecrementHash(missing.KeyHash), WithValues: true}, &page); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
+	request := protocol.RecordsRequest{After: DecrementHash(missing.KeyHash), WithValues: true}
+	if err := source(protocol.RouteRecords, &request, &page); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 		return nil, err
+	}
+	if len(page.Records) > 0 && page.Records[0].Write.Version > missing.Version && !missing.HasEntry {
+		var earlier protocol.RecordsResponse
+		if source(protocol.RouteRecordsAt, &protocol.RecordsAtRequest{Size: missing.LogSize, RecordsRequest: request}, &earlier) == nil {
+			page.Records = append(page.Records, earlier.Records...)
+		}
 	}
 	for index := range page.Records {
 		fetched = append(fetched, page.Records[index].Value)
