@@ -24,7 +24,7 @@ A hash is present, beyond the log, pruned, archived or corrupt. "Archived" came 
 | Cross-checks | One view below a new node's hashes withheld all of them, and the relayed commitment | Omits that view |
 | Scan for absent values | Stopped the node if pruning overtook it | Starts again |
 
-The last five are from reading the code.
+The last five are from reading the code. An independent, model-run test of the operator's tools found the earlier log's missing bucket at the same time, as a failure of `attestation prove` after a migration.
 
 ## The simulator
 

@@ -57,7 +57,7 @@ func (a *aggregator) runEarlierLog(earlier *earlierLog) {
 }
 
 func (a *aggregator) serveEarlierLog(earlier *earlierLog) (err error) {
-	configurations, err := logconfig.WaitForGeneration(earlier.ctx, a.node, a.ledger, earlier.generation)
+	configurations, err := logconfig.FetchGeneration(earlier.ctx, a.node, a.ledger, earlier.generation)
 	if err != nil {
 		return err
 	}

@@ -68,6 +68,6 @@ func (r *replica) listFullDiskTasks() []func(context.Context) error {
 		return nil
 	}
 	return []func(context.Context) error{
-		r.node.PublicServer.Serve, r.node.AdminServer.Serve, refusePeers, r.ledger.run, r.relay.Run, r.enforceRetention, r.uploadValues, r.uploadHashes,
+		r.node.PublicServer.Serve, r.node.ServeAdmin, refusePeers, r.ledger.run, r.relay.Run, r.enforceRetention, r.uploadValues, r.uploadHashes,
 	}
 }

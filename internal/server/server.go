@@ -148,9 +148,7 @@ func (r *replica) serve(ctx context.Context) (err error) {
 		}
 		err = errors.Join(err, closeErr)
 	}()
-	stopRefusing := r.node.PublicServer.RefuseConnections() // Verifying a large store takes many seconds.
-	err = r.open(ctx)
-	if stopRefusing(); err != nil {
+	if err := r.open(ctx); err != nil {
 		if ctx.Err() != nil {
 			return nil //nolint:nilerr // The caller stopped the replica.
 		}
@@ -181,6 +179,7 @@ func (r *replica) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer r.node.PublicServer.RefuseConnections()() // Verifying a large store takes many seconds.
 	configuration := &configurations.ListConfigurations()[0]
 	if actual, expected := r.signingKey.Public(), configuration.Descriptor.ServerKey; actual != expected {
 		return node.ConfigError{Err: fmt.Errorf("signing_key_file holds key %s; generation %d has server key %s", actual, r.config.Generation, expected)}

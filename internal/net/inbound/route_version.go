@@ -17,6 +17,9 @@ var versionPattern = regexp.MustCompile(`^/v[0-9]+/`)
 
 // refuseUnknownRoute returns the error for route. Another version of a node route means that caller runs another release.
 func (s *Server) refuseUnknownRoute(caller protocol.PublicKey, route string) error {
+	if s.unknownRouteErr != nil {
+		return s.unknownRouteErr
+	}
 	current := versionPattern.ReplaceAllLiteralString(route, nodeRoutePrefix)
 	if s.routes[current] == nil {
 		return protocol.Errorf(protocol.CodeNotFound, "unknown route %q", route)

@@ -89,8 +89,10 @@ type Server struct {
 	httpServer *fasthttp.Server
 	routes     map[string]*route
 	mounts     []mount
-	goroutines sync.WaitGroup
-	versionLog rate.Sometimes
+	// unknownRouteErr, if set, is the refusal of every unknown route.
+	unknownRouteErr error
+	goroutines      sync.WaitGroup
+	versionLog      rate.Sometimes
 
 	// nextPollTime and busyUntil are in nanoseconds since clockOrigin. busyUntil is in the future while any poller is busy.
 	nextPollTime, busyUntil atomic.Int64
@@ -129,15 +131,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 256<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)
 	options.IOTimeout = cmp.Or(options.IOTimeout, 20*time.Second)
-	s := &Server{
-		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
-		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
-		limiter: admission.NewLimiter(runtime.GOMAXPROCS(0), rand.Uint64()),
-	}
-	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
-	s.httpServer = s.newHTTPServer()
-	s.http2Requests = NewHTTP2Limiter(max(options.MaxConnections, maxConcurrentStreams), options.IOTimeout)
-
+	s := newServer(options)
 	host, _, err := net.SplitHostPort(address)
 	switch {
 	case err != nil:
@@ -155,6 +149,19 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 		return nil, fmt.Errorf("listen address %q: %w", address, err)
 	}
 	return s, nil
+}
+
+// newServer returns a server without a listener. options has its defaults.
+func newServer(options ServerOptions) *Server {
+	s := &Server{
+		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
+		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
+		limiter: admission.NewLimiter(runtime.GOMAXPROCS(0), rand.Uint64()),
+	}
+	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
+	s.httpServer = s.newHTTPServer()
+	s.http2Requests = NewHTTP2Limiter(max(options.MaxConnections, maxConcurrentStreams), options.IOTimeout)
+	return s
 }
 
 // Address returns the bound host:port.

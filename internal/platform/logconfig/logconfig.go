@@ -46,8 +46,17 @@ func (f *cacheFile) Code(c *wire.Codec) {
 	f.checksum.Code(c)
 }
 
-// WaitForGeneration returns the configurations of the log of a generation, once the data directory, the genesis file or a final block has one.
+// WaitForGeneration is FetchGeneration for a node that does not serve yet. Its public port answers probes during the wait.
 func WaitForGeneration(ctx context.Context, self *node.Node, ledger *rpc.Client, generation uint64) (*Cache, error) {
+	return findGeneration(ctx, self, ledger, generation, true)
+}
+
+// FetchGeneration returns the configurations of the log of a generation, once the data directory, the genesis file or a final block has one.
+func FetchGeneration(ctx context.Context, self *node.Node, ledger *rpc.Client, generation uint64) (*Cache, error) {
+	return findGeneration(ctx, self, ledger, generation, false)
+}
+
+func findGeneration(ctx context.Context, self *node.Node, ledger *rpc.Client, generation uint64, servesProbes bool) (*Cache, error) {
 	cache := &Cache{path: filepath.Join(self.Config.DataDirectory, fmt.Sprintf("configurations-%d.bin", generation))}
 	if err := cache.load(); err == nil {
 		return cache, nil
@@ -59,6 +68,9 @@ func WaitForGeneration(ctx context.Context, self *node.Node, ledger *rpc.Client,
 		return cache, nil
 	}
 	self.Logger.Info("waiting for the log's configuration in a final block", "generation", generation)
+	if servesProbes {
+		defer self.ServeProbes(fmt.Sprintf("waiting for a final block that registers the log of generation %d", generation))()
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var err error

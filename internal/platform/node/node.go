@@ -47,6 +47,8 @@ type Node struct {
 	PeerServer *inbound.Server
 	// AdminServer serves the operator.
 	AdminServer *inbound.Server
+	// stopEarlyProbes, if set, ends the answers of AdminServer that precede Serve.
+	stopEarlyProbes func()
 
 	lock             *flock.Flock
 	diskProbe        diskProbe
@@ -105,7 +107,11 @@ func (n *Node) open(role string) (err error) {
 	n.mountMonitoring(role)
 	n.registerLedgerIDRoute()
 	n.registerControlRoutes()
-	return n.SetPeers(n.Config.Peers)
+	if err := n.SetPeers(n.Config.Peers); err != nil {
+		return err
+	}
+	n.stopEarlyProbes = sync.OnceFunc(n.AdminServer.ServeMounts(nil, HealthPath, ReadinessPath)) // A role may take minutes to call Serve.
+	return nil
 }
 
 func (n *Node) loadIdentity() error {
@@ -164,7 +170,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return n.PublicServer.Serve(ctx) })
 	group.Go(func() error { return n.PeerServer.Serve(ctx) })
-	group.Go(func() error { return n.AdminServer.Serve(ctx) })
+	group.Go(func() error { return n.ServeAdmin(ctx) })
 	group.Go(func() error { return n.checkGenesis(ctx) })
 	group.Go(func() error {
 		n.diskProbe.runWrites(ctx, n.Config.DataDirectory)
@@ -173,8 +179,27 @@ func (n *Node) Serve(ctx context.Context) error {
 	return group.Wait()
 }
 
+// ServeAdmin is the part of Serve for the admin port.
+func (n *Node) ServeAdmin(ctx context.Context) error {
+	n.stopEarlyProbes()
+	return n.AdminServer.Serve(ctx)
+}
+
+// ServeProbes makes the public port report reason to probes and to all calls until stop is called, which must precede Serve.
+func (n *Node) ServeProbes(reason string) (stop func()) {
+	previous := n.notReadyReason.Swap(&reason)
+	stopMounts := n.PublicServer.ServeMounts(protocol.Errorf(protocol.CodeUnavailable, "%s", reason), HealthPath, ReadinessPath)
+	return func() {
+		stopMounts()
+		n.notReadyReason.Store(previous)
+	}
+}
+
 // Close releases the ports, all peers and dialed clients, and the data directory.
 func (n *Node) Close() error {
+	if n.stopEarlyProbes != nil {
+		n.stopEarlyProbes()
+	}
 	for _, server := range []*inbound.Server{n.PublicServer, n.PeerServer, n.AdminServer} {
 		if server != nil {
 			server.Close()
