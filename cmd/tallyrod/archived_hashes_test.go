@@ -54,7 +54,9 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})                      // It empties the caches.
 
 	// An outage delays only the old view.
+	c.waitUntilConsistent(reader, 0) // The restarted aggregators ask the servers for proofs of the views in recent blocks, which loads their hashes.
 	resume := storage.Pause()
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultKill, Role: deployment.RoleServer, Count: len(servers)})
 	c.expectItem(reader, "demo/key", 2, "value")
 	phone := c.openClient("client.yaml", client.Options{Store: stores[0]})
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
