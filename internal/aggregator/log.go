@@ -24,7 +24,7 @@ type replayedLog struct {
 	*directory.Store
 	// bucket and sharedValues are nil without Config.ObjectStorage.
 	bucket       *objectstore.Bucket
-	sharedValues *objectstore.Values
+	sharedValues *objectstore.OwnValues
 	follower     *follow.Follower
 	states       *stateObserver
 	// ledgerView and self are the aggregator's.
@@ -59,7 +59,7 @@ func (a *aggregator) openLog(path string) (err error) {
 		}
 		log.bucket, options.HashArchive = bucket, bucket.NewHashArchive(a.ctx)
 		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
-			log.sharedValues = bucket.NewValues(a.ctx, local)
+			log.sharedValues = bucket.NewOwnValues(a.ctx, local, objectstore.Owner{Key: log.self, LedgerID: a.ledgerID, Generation: a.identity.Generation})
 			return log.sharedValues
 		}
 	}

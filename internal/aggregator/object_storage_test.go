@@ -67,3 +67,19 @@ func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
 	}
 	c.waitForReadiness(0, "verifying the stored values")
 }
+
+func TestReplacedValueLeavesTheBucket(t *testing.T) {
+	testutil.RequireLongTests(t)
+	bucket := s3test.Start(t)
+	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
+	c.configs[0].ObjectStorage = &bucket.Config
+	c.startAggregators(0, 1, 2)
+	for _, next := range []string{value, value + "2"} {
+		c.waitUntilSaved(c.server.writeKey("key", next).Size)
+		c.waitUntil("a bucket with only the current value", func() bool {
+			names := bucket.ListObjects("values/")
+			return len(names) == 1 && strings.HasSuffix(names[0], protocol.HashBytes([]byte(next)).String())
+		})
+	}
+	c.requireValue(0, value+"2")
+}

@@ -31,7 +31,7 @@ func (a *aggregator) followLog() error {
 		}
 	})
 	if a.log.sharedValues != nil {
-		a.goroutines.Go(func() { a.log.sharedValues.RunUploads(a.ctx, a.node.Logger) })
+		a.goroutines.Go(func() { a.log.sharedValues.RunUploads(a.ctx, bucketUser{a}, a.node.Logger) })
 		a.goroutines.Go(func() {
 			_ = a.log.bucket.RunHashUploads(a.ctx, a.log.Store, min(a.config.EntryRetention/4, maxRetentionInterval), a.node.Logger) // It ends only with the node.
 		})

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 const (
@@ -80,4 +82,15 @@ func (a *aggregator) deleteReplacedValues() error {
 		deletedSize, dueTime = size, time.Now().Add(pauseFactor*time.Since(start))
 	}
 	return nil
+}
+
+// bucketUser is the aggregator as an objectstore.ValueUser.
+type bucketUser struct{ *aggregator }
+
+func (a bucketUser) IsBlobUnused(hash protocol.Hash) (bool, error) { return a.log.IsBlobUnused(hash) }
+
+func (a bucketUser) HasCurrentLog() bool { return a.findNotReadyReason() == "" }
+
+func (a bucketUser) NeedsEarlierLogs() bool {
+	return a.ledgerView.Load().final.Progress.ConsistentSize == 0
 }

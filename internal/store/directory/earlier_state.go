@@ -3,7 +3,6 @@ package directory
 import (
 	"encoding/binary"
 
-	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -100,7 +99,7 @@ func (s *Store) DeleteReplacedValues(size uint64) error {
 		return err
 	}
 	released, err := s.deleteBlobReferences(scanned, changes, size, size)
-	if _, isShared := s.blobs.(values.SharedBlobStore); err != nil || isShared {
+	if err != nil {
 		return err
 	}
 	return s.deleteUnusedBlobs(released)

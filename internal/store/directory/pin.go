@@ -137,7 +137,7 @@ func (s *Store) GetStagedBytes() (byteCount uint64) {
 	return byteCount
 }
 
-// ReleasePins performs staging.Inventory.ReleasePins, and deletes the blobs that only those pins have kept, unless shared
+// ReleasePins performs staging.Inventory.ReleasePins, and deletes the blobs that only those pins have kept, unless a server's shared
 // storage takes them. It does nothing during a snapshot's transfer, when no blob is deleted. Calls must not be concurrent.
 func (s *Store) ReleasePins(finalSize uint64) error {
 	var isTransferring bool
@@ -151,7 +151,7 @@ func (s *Store) ReleasePins(finalSize uint64) error {
 		return err
 	}
 	hashes, err := s.deletePins(finalSize)
-	if _, isShared := s.blobs.(values.SharedBlobStore); err != nil || len(hashes) == 0 || isShared {
+	if _, isShared := s.blobs.(values.SharedBlobStore); err != nil || len(hashes) == 0 || (isShared && !s.options.MayLackValues) {
 		return err
 	}
 	if err := s.database.sync(); err != nil { // No stored pin may outlast its blob.
@@ -190,16 +190,6 @@ func (s *Store) CheckNextWrite(write *protocol.WriteWithValue) error {
 		}
 		return current.state.Load().checkQuota(&write.Write, storedValue{uint64(len(write.Value)), write.Value}, leaf)
 	})
-}
-
-// deleteBlobIfUnused must be called by the writer.
-func (s *Store) deleteBlobIfUnused(current *dataset, hash protocol.Hash) error {
-	s.pins.mutex.Lock()
-	defer s.pins.mutex.Unlock()
-	if s.pins.inventory.HasPin(hash) {
-		return nil
-	}
-	return current.keyspace.deleteBlobIfUnreferenced(s.database, s.blobs, hash)
 }
 
 // ReadBlob returns the value of write for another node.

@@ -1,10 +1,8 @@
 package directory
 
 import (
-	"bytes"
 	"encoding/binary"
 
-	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -117,28 +115,37 @@ func (s *Store) deleteBlobReferences(scanned *dataset, changes *batch, entrySize
 
 func (s *Store) deleteUnusedBlobs(hashes []protocol.Hash) error {
 	for _, hash := range hashes {
-		if err := s.runWriter(func(current *dataset) error {
-			if s.isStaging || s.snapshotCount > 0 || s.inventory.IsMissing(hash) { // The blob of an absent value precedes its reference.
-				return nil
-			}
-			return s.deleteBlobIfUnused(current, hash)
-		}); err != nil {
+		if err := s.runIfBlobIsUnused(hash, func() error { return s.blobs.Delete(hash) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// deleteBlobIfUnreferenced must be called by the writer.
-func (k keyspace) deleteBlobIfUnreferenced(database *database, blobs values.BlobStore, hash protocol.Hash) error {
-	isReferenced, begin := false, k.makeHashKey(kindBlobReference, &hash)
-	_, end := k.getKindBounds(kindBlobReference)
-	err := database.scan(begin, end, func(key, _ []byte) error {
-		isReferenced = bytes.HasPrefix(key, begin)
-		return errStopScan
-	})
-	if err != nil || isReferenced {
-		return err
+// IsBlobUnused reports whether the store could delete the blob with hash, also after a power loss.
+func (s *Store) IsBlobUnused(hash protocol.Hash) (isUnused bool, err error) {
+	if err := s.runIfBlobIsUnused(hash, func() error { isUnused = true; return nil }); !isUnused {
+		return false, err
 	}
-	return blobs.Delete(hash)
+	return true, s.database.sync()
+}
+
+// runIfBlobIsUnused calls action unless a record, an entry, a pin or a transfer needs the blob with hash. action blocks the writer.
+func (s *Store) runIfBlobIsUnused(hash protocol.Hash, action func() error) error {
+	return s.runWriter(func(current *dataset) error {
+		isUsed := s.isStaging || s.snapshotCount > 0 || s.inventory.IsMissing(hash) // The blob of an absent value precedes its reference.
+		s.pins.mutex.Lock()
+		defer s.pins.mutex.Unlock()
+		if isUsed || s.pins.inventory.HasPin(hash) {
+			return nil
+		}
+		err := s.scanBlobReferences(current, hash[:], func(blobReference, links) error {
+			isUsed = true
+			return errStopScan
+		})
+		if err != nil || isUsed {
+			return err
+		}
+		return action()
+	})
 }

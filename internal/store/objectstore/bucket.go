@@ -1,7 +1,7 @@
-// Package objectstore keeps a server's large values and pruned entries in S3-compatible storage.
+// Package objectstore keeps a node's large values and pruned entries in S3-compatible storage.
 //
 // All replicas share one bucket. An object's name determines its content, and
-// no object is ever deleted. Local data is dropped only after its object has
+// only [OwnValues] deletes any. Local data is dropped only after its object has
 // been read back, and every object that is read is checked against a hash.
 package objectstore
 
@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/url"
 	"path"
 	"strings"
@@ -73,7 +74,7 @@ func NewBucket(config Config, logID protocol.Hash, registry prometheus.Registere
 		return nil, fmt.Errorf("bucket is %q: %w", config.Bucket, err)
 	}
 	prefix := path.Join("/", config.Prefix, layoutVersion, logID.String())[1:]
-	if err := s3utils.CheckValidObjectName(path.Join(prefix, makeValueObject(protocol.Hash{}).name)); err != nil {
+	if err := s3utils.CheckValidObjectName(path.Join(getOwnerPrefix(prefix, Owner{Generation: math.MaxUint64}), makeValueObject(protocol.Hash{}).name)); err != nil {
 		return nil, fmt.Errorf("prefix of %d bytes makes invalid object names: %w", len(config.Prefix), err)
 	}
 	// For AWS, the library replaces the endpoint's host with that of the region.

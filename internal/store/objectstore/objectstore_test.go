@@ -166,6 +166,7 @@ func TestSeaweedFS(t *testing.T) {
 	for name, check := range map[string]func(*fixture){
 		"archive": checkArchiveKeepsHistory, "wrong-value": checkWrongValueIsRefused, "wrong-archive": checkWrongArchiveIsRefused,
 		"outage": checkOutageLosesNothing, "snapshot": checkSnapshotOmitsSharedValues, "credentials": checkWrongCredentialsLoseNothing,
+		"own-values": checkOnlyOwnUnusedValuesAreDeleted, "deletion-race": checkValueThatIsNeededDuringItsDeletionStays, "expired-archive": checkValuesLeaveWithTheirArchive,
 	} {
 		t.Run(name, func(t *testing.T) { check(newFixture(t, server, name)) })
 	}

@@ -44,12 +44,16 @@ type Values struct {
 	// RunIfMovable calls action unless the value with hash must stay on the local disk. By default none must. Set it before the first upload.
 	RunIfMovable func(hash protocol.Hash, action func() error) error
 
+	// bucket takes the uploads, and is the first of sources.
 	bucket       *Bucket
+	sources      []*Bucket
 	ctx          context.Context
 	pendingReads *semaphore.Weighted
 	downloads    singleflight.Group
 	// corruptHashes has the objects whose last download had the wrong content.
 	corruptHashes sync.Map
+	// deletionTimes has the start of each deletion that may still take effect. Its object counts as absent, and is not uploaded again.
+	deletionTimes sync.Map
 
 	cacheMutex sync.Mutex
 	cache      *simplelru.LRU[protocol.Hash, []byte]
@@ -58,7 +62,7 @@ type Values struct {
 
 // NewValues returns the values in local and in the bucket. Its requests end with ctx.
 func (b *Bucket) NewValues(ctx context.Context, local values.BlobStore) *Values {
-	v := &Values{BlobStore: local, bucket: b, ctx: ctx, pendingReads: semaphore.NewWeighted(maxPendingReads)}
+	v := &Values{BlobStore: local, bucket: b, sources: []*Bucket{b}, ctx: ctx, pendingReads: semaphore.NewWeighted(maxPendingReads)}
 	v.RunIfMovable = func(_ protocol.Hash, action func() error) error { return action() }
 	v.cache, _ = simplelru.NewLRU(math.MaxInt, func(_ protocol.Hash, value []byte) { v.cacheBytes -= cap(value) }) // It fails only for a size below 1.
 	return v
@@ -81,9 +85,14 @@ func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobSto
 
 // IsShared implements values.SharedBlobStore.
 func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
+	if _, isDeleted := v.deletionTimes.Load(hash); isDeleted {
+		return false, nil
+	}
 	if _, wasCorrupt := v.corruptHashes.Load(hash); !wasCorrupt {
-		if exists, err := v.probeObject(hash); exists || err != nil {
-			return exists, err
+		for _, source := range v.sources {
+			if exists, err := source.probeValue(v.ctx, hash); exists || err != nil {
+				return exists, err
+			}
 		}
 	}
 	_, err := v.downloadToCache(hash)
@@ -93,14 +102,14 @@ func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
 	return err == nil, err
 }
 
-// probeObject sends a HEAD request. Its 404 has no error document, so it may be a proxy's and proves no absence.
-func (v *Values) probeObject(hash protocol.Hash) (exists bool, err error) {
-	ctx, progress := watchProgress(v.ctx)
+// probeValue sends a HEAD request. Its 404 has no error document, so it may be a proxy's and proves no absence.
+func (b *Bucket) probeValue(ctx context.Context, hash protocol.Hash) (exists bool, err error) {
+	ctx, progress := watchProgress(ctx)
 	defer progress.stop()
 	target := makeValueObject(hash)
-	_, err = v.bucket.client.StatObject(ctx, v.bucket.name, path.Join(v.bucket.prefix, target.name), minio.StatObjectOptions{})
+	_, err = b.client.StatObject(ctx, b.name, path.Join(b.prefix, target.name), minio.StatObjectOptions{})
 	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
-		return false, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
+		return false, b.reportReadFailure(protocol.CodeUnavailable, target, err)
 	}
 	return err == nil, nil
 }
@@ -158,6 +167,9 @@ func (v *Values) joinDownload(hash protocol.Hash) ([]byte, error) {
 func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 	target := makeValueObject(hash)
 	value, err := v.bucket.download(v.ctx, target)
+	for index := 1; index < len(v.sources) && errors.Is(err, errMissing); index++ {
+		value, err = v.sources[index].download(v.ctx, target)
+	}
 	if errors.Is(err, errWrongValue) {
 		v.corruptHashes.Store(hash, true)
 	} else if err == nil {
@@ -181,9 +193,13 @@ func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 // RunUploads calls UploadPending until ctx ends.
 func (v *Values) RunUploads(ctx context.Context, logger *slog.Logger) {
 	for wait.Sleep(ctx, uploadInterval) == nil {
-		if err := v.UploadPending(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errBackingOff) {
-			logger.Error("values stay on the local disk", "error", err)
-		}
+		v.uploadAndLog(ctx, logger)
+	}
+}
+
+func (v *Values) uploadAndLog(ctx context.Context, logger *slog.Logger) {
+	if err := v.UploadPending(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, errBackingOff) {
+		logger.Error("values stay on the local disk", "error", err)
 	}
 }
 
@@ -207,11 +223,16 @@ func (v *Values) UploadPending(ctx context.Context) error {
 }
 
 func (v *Values) moveValue(ctx context.Context, hash protocol.Hash) error {
+	if _, isDeleted := v.deletionTimes.Load(hash); isDeleted {
+		return nil
+	}
 	isMovable := false
 	if err := v.RunIfMovable(hash, func() error { isMovable = true; return nil }); !isMovable {
 		return err
 	}
-	if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); err != nil {
+	if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); errors.Is(err, fs.ErrNotExist) {
+		return nil // The store has deleted it.
+	} else if err != nil {
 		return err
 	}
 	return v.RunIfMovable(hash, func() error { return v.Delete(hash) }) // The same value may have been written again meanwhile.
