@@ -45,6 +45,7 @@ const lastKeyspace keyspace = 254
 // The second byte of a database key.
 const (
 	kindBlobReference = 'b' // value hash, key hash, version: links
+	kindCompleteSize  = 'c' // nothing: the log size of Store.SaveCompleteSize
 	kindSegment       = 'e' // index of the last entry: segment or segmentReference
 	kindRegistration  = 'g' // key hash, version: protocol.Write
 	kindHashBase      = 'h' // nothing: the protocol.Frontier of the part of state.base whose hashes are still missing

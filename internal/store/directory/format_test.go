@@ -35,8 +35,8 @@ func TestFormatsMatchTheirFixture(t *testing.T) {
 		"snapshot, with each key and value of a store": stream.Bytes(), "snapshot link": formattest.NewSample[linkStart](),
 		"other keys and frames": []byte{stateKey[0], kindBlobReference, kindSegment, kindRegistration, kindRecord, frameBlob, frameShared, frameLinkLeaf, frameLinkEntry},
 		"value state":           formattest.NewSample[separateState](), "late value": formattest.NewSample[lateValue](), "late value key": keyspace(1).makeLateValueKey(&protocol.Hash{2}, 3),
-		"hash base key": keyspace(1).makeHashBaseKey(),
-		"history page":  formattest.NewSample[HistoryPage](), "archive": formattest.NewSample[Archive](), "initial state file": initialState.Bytes(),
+		"hash base key": keyspace(1).makeHashBaseKey(), "complete size key": keyspace(1).makeCompleteSizeKey(),
+		"history page": formattest.NewSample[HistoryPage](), "archive": formattest.NewSample[Archive](), "initial state file": initialState.Bytes(),
 	})
 	formattest.RequireLeadingVersion(t, new(state), new(separateState), new(HistoryRequest), new(HistoryPage), new(Archive))
 	formattest.RequireVersionError(t, wire.Decode(slices.Concat([]byte{byte(len(initialStateMagic))}, []byte(initialStateMagic), []byte{2}), new(initialStateHeader)))

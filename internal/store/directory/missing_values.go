@@ -99,16 +99,29 @@ func (s *Store) ScanAbsentValues(savedSize uint64, visit func(absent []values.Mi
 	}
 	status := scan.state.Load()
 	size := min(max(savedSize, status.FirstIndex), status.Head.Size)
-	for begin := size; begin < status.Head.Size; begin += protocol.MaxPageItems {
-		absent, err := scan.listEntries(begin, min(begin+protocol.MaxPageItems, status.Head.Size))
-		if err == nil {
-			err = visit(absent, status.Head.Size)
+	visitEntries := func(begin, end, unscannedSize uint64) error {
+		for ; begin < end; begin += protocol.MaxPageItems {
+			absent, err := scan.listEntries(begin, min(begin+protocol.MaxPageItems, end))
+			if err == nil {
+				err = visit(absent, unscannedSize)
+			}
+			if err != nil {
+				return err
+			}
 		}
-		if err != nil {
-			return err
-		}
+		return nil
 	}
-	err := visit(nil, max(size, 1))
+	if err := visitEntries(size, status.Head.Size, status.Head.Size); err != nil {
+		return err
+	}
+	completeSize, err := scan.loadCompleteSize()
+	if err == nil {
+		err = visit(nil, max(size, 1))
+	}
+	if err == nil && completeSize > 0 {
+		err = visitEntries(completeSize, size, size)
+		scan.isFinished = scan.state.Load().FirstIndex <= completeSize // Otherwise pruning has overtaken the scan.
+	}
 	for err == nil && !scan.isFinished {
 		var absent []values.Missing
 		if absent, err = scan.listRecords(size); err == nil {

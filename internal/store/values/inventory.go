@@ -89,7 +89,7 @@ type Inventory struct {
 	unscannedSize uint64
 	// omissionCount invalidates a running scan for absent values, and resetCount a running verification of the blobs.
 	omissionCount, resetCount uint64
-	// hasVerifiedLocalBlobs excludes the saved blobs that only unreachable shared storage has.
+	// hasVerifiedLocalBlobs excludes the blobs that an earlier process has verified, and the saved ones that only unreachable shared storage has.
 	hasVerifiedBlobs, hasVerifiedLocalBlobs bool
 }
 
@@ -241,6 +241,16 @@ func (v *Inventory) FindCompleteSize(size uint64) uint64 {
 		}
 	}
 	return size
+}
+
+// FindSizeBeforeMissing returns the largest log size up to size that precedes every missing value. isKnown is false before they are verified.
+func (v *Inventory) FindSizeBeforeMissing(size uint64) (_ uint64, isKnown bool) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for _, item := range v.items {
+		size = min(size, item.LogSize-1)
+	}
+	return size, v.unscannedSize == 0 && v.hasVerifiedLocalBlobs
 }
 
 // ListMissingAfter returns the current values that are missing beyond the first size entries. isComplete is false if there may be more.

@@ -36,8 +36,13 @@ type Store interface {
 	// ListReferencedBlobs returns the hashes of all blobs that the store may need, and ListBlobWrites the writes that refer to one.
 	ListReferencedBlobs() ([]protocol.Hash, error)
 	ListBlobWrites(hash protocol.Hash) ([]Missing, error)
+	// SaveCompleteSize records a log size up to savedSize at which the store lacks no value, if that is known.
+	SaveCompleteSize(savedSize uint64) error
+	// ListChangedBlobs is ListReferencedBlobs for the writes after that size, and for the blobs whose files are gone.
+	ListChangedBlobs() (hashes []protocol.Hash, hasCompleteSize bool, err error)
 	FindUse(missing *Missing) (Use, error)
-	// ScanAbsentValues visits the absent values of the entries after savedSize, and then those of the records at savedSize.
+	// ScanAbsentValues visits the absent values of the entries after savedSize, and then those of the records at savedSize
+	// that the size of SaveCompleteSize does not cover.
 	// With each part it passes the log size up to which further ones may follow.
 	ScanAbsentValues(savedSize uint64, visit func(absent []Missing, unscannedSize uint64) error) error
 	// StoreAbsentValues durably stores the value of each of absent, which byHash has.
@@ -65,6 +70,11 @@ func (r *Repairer) Run(ctx context.Context) error {
 	})
 	tasks.Go(func() error { return wait.Repeat(taskCtx, pollInterval, r.verifySuspects) })
 	tasks.Go(func() error { return wait.Repeat(taskCtx, useInterval, r.updateUses) })
+	if r.GetSavedSize != nil {
+		tasks.Go(func() error {
+			return wait.Repeat(taskCtx, useInterval, func() error { return r.Store.SaveCompleteSize(r.GetSavedSize()) })
+		})
+	}
 	if err := tasks.Wait(); ctx.Err() == nil {
 		return err
 	}

@@ -38,6 +38,17 @@ func (r *Repairer) runVerification(ctx context.Context) error {
 		if resetCount == verifiedResetCount && start.Before(dueTime) {
 			return nil
 		}
+		if !isLocallyVerified {
+			isVerified, err := r.verifyChangedBlobs(ctx)
+			if err != nil {
+				return err
+			}
+			inventory.runLocked(func() {
+				if isLocallyVerified = isVerified; isVerified && inventory.resetCount == resetCount {
+					inventory.hasVerifiedLocalBlobs = true
+				}
+			})
+		}
 		err := r.verifyBlobs(ctx, wasVerified, r.verifyBlob)
 		isVerified := wasVerified || err == nil
 		if protocol.HasCode(err, protocol.CodeUnavailable) {
@@ -58,9 +69,28 @@ func (r *Repairer) runVerification(ctx context.Context) error {
 	})
 }
 
+// verifyChangedBlobs reports whether it has verified every blob that an earlier process has not.
+func (r *Repairer) verifyChangedBlobs(ctx context.Context) (isVerified bool, err error) {
+	hashes, hasCompleteSize, err := r.Store.ListChangedBlobs()
+	if err != nil || !hasCompleteSize {
+		return false, err
+	}
+	if err = r.verifyHashes(ctx, hashes, false, r.verifyBlob); protocol.HasCode(err, protocol.CodeUnavailable) {
+		err = r.verifyHashes(ctx, hashes, true, r.verifyLocalBlob)
+	}
+	return err == nil, err
+}
+
 // verifyBlobs calls verify for each referenced blob, up to the first error.
 func (r *Repairer) verifyBlobs(ctx context.Context, isSequential bool, verify func(protocol.Hash) error) error {
 	hashes, err := r.Store.ListReferencedBlobs()
+	if err != nil {
+		return err
+	}
+	return r.verifyHashes(ctx, hashes, isSequential, verify)
+}
+
+func (r *Repairer) verifyHashes(ctx context.Context, hashes []protocol.Hash, isSequential bool, verify func(protocol.Hash) error) error {
 	checks, failed := errgroup.WithContext(ctx)
 	checks.SetLimit(1)
 	if _, isShared := r.Store.GetBlobs().(SharedBlobStore); isShared && !isSequential {
@@ -69,7 +99,7 @@ func (r *Repairer) verifyBlobs(ctx context.Context, isSequential bool, verify fu
 	for index := 0; index < len(hashes) && failed.Err() == nil; index++ {
 		checks.Go(func() error { return verify(hashes[index]) })
 	}
-	return cmp.Or(checks.Wait(), err, ctx.Err())
+	return cmp.Or(checks.Wait(), ctx.Err())
 }
 
 func (r *Repairer) verifySuspects() error {
