@@ -156,7 +156,7 @@ func (c *cluster) getPath(index int, path string) string {
 }
 
 func (c *cluster) getStatus(index int) (status Status) {
-	c.requireNoError(json.Unmarshal([]byte(c.getPath(index, StatusPath)), &status))
+	c.waitUntil("the status", func() bool { return json.Unmarshal([]byte(c.getPath(index, StatusPath)), &status) == nil })
 	return status
 }
 

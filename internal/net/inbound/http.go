@@ -2,6 +2,7 @@ package inbound
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -125,7 +126,7 @@ func (c *serverConn) findMount(path []byte) (*mount, error) {
 			return found, c.server.filterCall(c.peer, string(found.prefix))
 		}
 	}
-	return nil, protocol.Errorf(protocol.CodeNotFound, "unknown path %q", path)
+	return nil, cmp.Or(c.server.unknownRouteErr, protocol.Errorf(protocol.CodeNotFound, "unknown path %q", path))
 }
 
 // serveMount counts the response like that of a call.

@@ -89,7 +89,7 @@ type Server struct {
 	httpServer *fasthttp.Server
 	routes     map[string]*route
 	mounts     []mount
-	// unknownRouteErr, if set, is the refusal of every unknown route.
+	// unknownRouteErr, if set, is the refusal of every unknown route and path.
 	unknownRouteErr error
 	goroutines      sync.WaitGroup
 	versionLog      rate.Sometimes
