@@ -27,6 +27,8 @@ type mockAggregator struct {
 	isDiskLow atomic.Bool
 	// inspect, if set, takes each request that has a page.
 	inspect atomic.Pointer[func(*api.CosignRequest)]
+	// editResponse, if set, takes each response before it is sent.
+	editResponse atomic.Pointer[func(*api.CosignResponse)]
 }
 
 // startAuditNodes starts the mock aggregators and the validators.
@@ -74,6 +76,9 @@ func (m *mockAggregator) cosign(_ context.Context, request *api.CosignRequest) (
 	response := &api.CosignResponse{ReplayedSize: head.Size}
 	if head.Size > 0 {
 		response.Cosignature = new(m.cosigners.Cosign(head, m.member, m.key))
+	}
+	if edit := m.editResponse.Load(); edit != nil {
+		(*edit)(response)
 	}
 	return response, nil
 }

@@ -54,7 +54,7 @@ func (r *replica) dispatchTick(tick agreedTick) {
 
 // answerTick refuses the calls of tick if checkpoint is zero. If that was signed without cosignatures, the calls that take a confirmation wait for it.
 func (r *replica) answerTick(tick agreedTick, checkpoint protocol.Checkpoint, cosignatures []protocol.Cosignature) {
-	if checkpoint.Size == 0 || checkpoint.Size < r.confirmer.forcer.minAnsweredSize.Load() {
+	if checkpoint.Size == 0 {
 		for _, pending := range tick.Submissions {
 			r.failCalls(&pending.Requests, errUnconfirmed)
 		}

@@ -52,7 +52,6 @@ func (r *replica) appendBatches(proposals []replication.Proposal, batches []*seq
 		for _, err := range batch.Skipped {
 			r.node.Logger.Error("skipped a corrupt submission", "error", err)
 		}
-		r.confirmer.recordDeletions(batch.Writes)
 		inputs[index] = r.makeStoreBatch(proposals[index].Index, batch)
 		inputs[index].BeforeUpdate = r.proofs.waitForStateRead
 	}

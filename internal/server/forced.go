@@ -3,7 +3,6 @@ package server
 import (
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/forcing"
@@ -13,9 +12,6 @@ import (
 
 // forcer is a replica's state of forced deletions.
 type forcer struct {
-	// minAnsweredSize is the least size of a head whose calls are answered.
-	minAnsweredSize atomic.Uint64
-
 	mutex sync.Mutex
 	core  forcing.Core
 }
@@ -37,17 +33,5 @@ func (f *confirmer) submitDeletions(member protocol.PublicKey, deletions []proto
 	if writes := forcing.ListSignedWrites(r.log, selected); len(writes) > 0 {
 		r.submit(requestGroup{}, &sequencing.Submission{Writes: writes})
 		r.node.FlushPeers()
-	}
-}
-
-// recordDeletions precedes the application of writes. A forced deletion that ends an outage of
-// confirmations would also confirm the held reads before it, which may return the deleted record.
-func (f *confirmer) recordDeletions(writes []protocol.WriteWithValue) {
-	if slices.ContainsFunc(writes, func(next protocol.WriteWithValue) bool { return next.Write.IsForced }) {
-		f.update(func(core *cosigningCore, _ time.Duration) {
-			if core.IsOverdue() {
-				f.forcer.minAnsweredSize.Store(f.replica.store.Size() + 1)
-			}
-		})
 	}
 }

@@ -21,6 +21,8 @@ const (
 	TimerInterval = 25 * time.Millisecond
 	// holdTimeout leaves time for the Tick that ends a hold.
 	holdTimeout = protocol.MaxConfirmationHold - TimerInterval - 5*time.Millisecond
+	// stallTimeout exceeds the round trip to any member.
+	stallTimeout = time.Second
 	// maxQuorums are kept, so that the confirmation of a view of the last seconds needs few hashes.
 	maxQuorums = 512
 	maxHolds   = 16 << 10
@@ -115,6 +117,7 @@ type Core[Held any] struct {
 	holds    []hold[Held]
 	// quorums is ascending by size, and of one configuration.
 	quorums          []quorum
+	quorumTime       time.Duration
 	announcementTime time.Duration
 
 	// groups has the cosigners of each configuration that is in force or scheduled, and streams their members.
@@ -198,9 +201,10 @@ func (c *Core[Held]) releaseIfDue(next hold[Held]) (isReleased bool) {
 // GetCosignatures returns what a Hold for size would be released with at once, or nil.
 func (c *Core[Held]) GetCosignatures(size uint64) []protocol.Cosignature { return c.findQuorum(size) }
 
-// IsOverdue reports whether a head has missed its confirmation, and no quorum that this replica's log contains has made up for it.
-// Unlike Status.HasQuorum, it stays set on a follower that receives cosignatures before it applies their entries.
-func (c *Core[Held]) IsOverdue() bool { return c.overdueSize > 0 && c.findQuorum(c.overdueSize) == nil }
+// isStalled reports whether a head has waited for stallTimeout without any new quorum. Distant members are always late, but not stalled.
+func (c *Core[Held]) isStalled() bool {
+	return !c.status.HasQuorum && c.now-max(c.lagStart, c.quorumTime) >= stallTimeout
+}
 
 // Tick drives all timeouts.
 func (c *Core[Held]) Tick(now time.Duration) {
@@ -230,6 +234,7 @@ func (c *Core[Held]) addQuorum(next quorum) bool {
 		}
 	}
 	c.quorums, c.status.ConfirmedSize = append(c.quorums[max(0, len(c.quorums)+1-maxQuorums):], next), next[0].Head.Size
+	c.quorumTime = c.now
 	return true
 }
 

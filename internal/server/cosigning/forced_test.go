@@ -43,6 +43,21 @@ func TestOneMemberCannotExcludeReadsFromAQuorum(t *testing.T) {
 	}
 }
 
+// Every confirmation is overdue at that distance.
+func TestNearMemberCannotExcludeReadsFromADistantQuorum(t *testing.T) {
+	s := newFormat2System(t)
+	for member := range s.cosigners.Group {
+		s.faults[member] = func(*api.CosignResponse) time.Duration { return 300 * time.Millisecond }
+	}
+	s.runFor(2 * time.Second)
+	s.setMinReadSize(0, func(uint64) uint64 { return 1 << 40 })
+	s.runFor(3 * time.Second)
+	quorum := s.leader.GetCosignatures(s.leader.GetStatus().ConfirmedSize)
+	if len(quorum) == 0 || slices.ContainsFunc(quorum, func(cosignature protocol.Cosignature) bool { return cosignature.MinReadSize > 0 }) {
+		t.Fatalf("the quorum is %+v; expected one without a MinReadSize", quorum)
+	}
+}
+
 func TestQuorumWithAMinReadSizeEndsASuspension(t *testing.T) {
 	s := newFormat2System(t)
 	s.runFor(time.Second)

@@ -237,7 +237,7 @@ func (c *Core[Held]) addCosignature(member *stream, cosignature *protocol.Cosign
 }
 
 // excludesHeldReads reports whether cosignature would make clients repeat reads that the other members can confirm.
-// An honest member raises its MinReadSize only after a suspension. If that has blocked the quorum, a head is overdue.
+// An honest member raises its MinReadSize only after a suspension. If that has blocked the quorum, the confirmations have stalled.
 func (c *Core[Held]) excludesHeldReads(member *stream, cosignature *protocol.Cosignature) bool {
 	size, count := cosignature.MinReadSize, len(member.cosignatures)
 	if size == 0 {
@@ -246,7 +246,7 @@ func (c *Core[Held]) excludesHeldReads(member *stream, cosignature *protocol.Cos
 		return true // No honest member has a size, and the clients of earlier releases cannot decode one.
 	}
 	isRepeated := count > 0 && member.cosignatures[count-1].MinReadSize == size && size <= cosignature.Head.Size
-	return size > c.status.ConfirmedSize+1 && !isRepeated && len(c.quorums) > 0 && !c.IsOverdue()
+	return size > c.status.ConfirmedSize+1 && !isRepeated && len(c.quorums) > 0 && !c.isStalled()
 }
 
 // selectQuorum returns the quorum of group that confirms the most, on heads that are as close together as possible, or nil.
