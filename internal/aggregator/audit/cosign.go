@@ -51,7 +51,7 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 	if state.hasCaughtUp = state.hasCaughtUp || suspension == "" || suspension == SuspensionOverdue || suspension.isCausedByWrites(); suspension != "" {
 		return nil, suspension
 	}
-	if state.latest == nil {
+	if c.clearWithheldSizes(); state.latest == nil {
 		c.adoptMinReadSize()
 	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -51,7 +52,7 @@ type pendingDeletion struct {
 	source protocol.PublicKey
 	// minSize is that of a log in which it was valid. A shorter log may only be too early for it.
 	minSize uint64
-	// withheldSize, unless it is 0, is the log's size when it became due. This node has cosigned no larger head since.
+	// withheldSize, unless it is 0, is the log's size when it became due. This node has cosigned nothing since, and served no later value that it concerns.
 	withheldSize uint64
 	// isQueued says that its clocks have not started, because the servers have not been offered it. Any other from the disk is due at once.
 	isQueued bool
@@ -123,6 +124,7 @@ func (f *forcedDeletions) addPending(added *pendingDeletion) {
 		f.usage[added.source] = new(quota)
 	}
 	f.pending, f.byKey[added.Key] = append(f.pending, added), append(f.byKey[added.Key], added)
+	f.offers.hasWithheldSizes = f.offers.hasWithheldSizes || added.withheldSize > 0
 	f.usage[added.source].addUsage(&added.Write, weighDeletion(&added.Write))
 }
 
@@ -208,12 +210,10 @@ func (c *Core) checkDeletion(held *pendingDeletion) {
 		}
 		held.isQueued = held.isQueued || held.state == deletionVoided
 	}
-	if held.state != deletionValid {
-		held.withheldSize = 0
-	} else if previous.state != deletionValid {
+	if held.state == deletionValid && previous.state != deletionValid {
 		c.forced.offers.hasCandidates = true
 	}
-	if held.RecordVersion != previous.RecordVersion || held.withheldSize != previous.withheldSize || held.isQueued != previous.isQueued {
+	if held.RecordVersion != previous.RecordVersion || held.isQueued != previous.isQueued {
 		c.putDeletion(held)
 	}
 }
@@ -373,6 +373,18 @@ func (c *Core) sweepDeletions() {
 			checkCount++
 		}
 	}
+}
+
+// followsWithheldDeletion reports whether a migration would drop the located record of key. The log may have applied the deletion after it, but this node has not cosigned that.
+func (c *Core) followsWithheldDeletion(key string, located api.RecordLocation) bool {
+	isFollowed := func(held *pendingDeletion) bool { return 0 < held.withheldSize && held.withheldSize < located.LogSize }
+	if registrationKey, _ := protocol.GetRegistrationKey(key); slices.ContainsFunc(c.forced.byKey[registrationKey], isFollowed) {
+		return true
+	} else if !slices.ContainsFunc(c.forced.byKey[key], isFollowed) {
+		return false
+	}
+	record := c.readKeyRecords(key).record // The migration deletes the key too.
+	return record.Hash() != located.Hash || record == nil || !record.Tombstone
 }
 
 // hasUnappliedDeletion reports whether this node or a peer at its start has held a forced deletion of key that the log has not made obsolete.

@@ -24,6 +24,8 @@ type offers struct {
 	usage quota
 	// hasCandidates says that a deletion without a slot may be able to get one.
 	hasCandidates bool
+	// hasWithheldSizes says that a pending deletion may have a withheldSize.
+	hasWithheldSizes bool
 	// writes has the valid ones of slots, with the revocations first. It is replaced, never modified.
 	writes                        []protocol.Write
 	growthMillis, nextProbeMillis uint64
@@ -43,7 +45,7 @@ func (c *Core) offerDeletion(held *pendingDeletion) {
 	case held.state != deletionValid, held.isQueued && !hasRoom:
 		return
 	case !hasRoom:
-		held.isQueued, held.withheldSize = true, 0
+		held.isQueued = true
 		c.putDeletion(held)
 		return
 	case held.isQueued:
@@ -118,15 +120,26 @@ func (c *Core) updateOffers() {
 		c.fillSlots()
 	}
 	for _, held := range o.slots {
-		// This needs a log that contains every head which this node has cosigned.
-		if c.isDue(held) && held.withheldSize == 0 && c.cosigner.hasCaughtUp {
-			held.withheldSize = c.getLastHead().Size
+		// This needs a log that contains every head which this node has cosigned. After a conviction there is no further one to wait for.
+		if held.withheldSize == 0 && ((c.isDue(held) && c.cosigner.hasCaughtUp) || (held.isOffered() && c.hasCaughtUp && c.isConvicted())) {
+			held.withheldSize, o.hasWithheldSizes = c.getLastHead().Size, true
 			c.putDeletion(held)
 		}
 	}
 	if len(o.writes) > 0 && c.nowMillis >= o.nextProbeMillis && !c.suspension.isRetired && !c.isConvicted() {
 		o.nextProbeMillis, c.effects.Probes = c.nowMillis+forcedProbeIntervalMillis, append(c.effects.Probes, c.log.Checkpoint)
 	}
+}
+
+// clearWithheldSizes precedes each cosignature.
+func (c *Core) clearWithheldSizes() {
+	for index := 0; c.forced.offers.hasWithheldSizes && index < len(c.forced.pending); index++ {
+		if held := c.forced.pending[index]; held.withheldSize > 0 {
+			held.withheldSize = 0
+			c.putDeletion(held)
+		}
+	}
+	c.forced.offers.hasWithheldSizes = false
 }
 
 func (c *Core) isDue(held *pendingDeletion) bool {

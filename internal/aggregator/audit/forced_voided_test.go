@@ -137,3 +137,50 @@ func TestDeletionsThatTheFourthReleaseStoredAreEnforcedUnlessForged(t *testing.T
 		t.Errorf("%d deletions are stored; expected only the valid one", len(stored))
 	}
 }
+
+// No quorum will confirm the thief's put, so the late revocation must not make it valid.
+func TestPutBeforeALateRevocationOfAConvictedLogIsNeitherServedNorMigrated(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/earlier", []byte("value")))
+	view := c.signPaddedView(1)
+	c.server.AppendTick(protocol.Hash{2})
+	c.runCosignedBlocks(1, true)
+	c.attestView(view, 0, 1, 2, 3)
+	c.runCosignedBlocks(2, true)
+	m := c.members[0]
+	c.requireSuspension(m, audit.SuspensionEvidence)
+	c.startMember(m)
+	c.runCosignedBlocks(2, true)
+	revocation, deletion := c.signForcedDeletion("owner", "_publishers/p0", 1000), c.signForcedDeletion("p1", "p1/key", 1000)
+	c.forceAtAll(revocation)
+	c.forceAtAll(deletion)
+	c.runCosignedBlocks(1, false)
+	size := c.server.Size()
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("stolen")))
+	c.applyForcedDeletion(*revocation)
+	c.applyForcedDeletion(*deletion)
+	c.runCosignedBlocks(4, true)
+	for key, isRefused := range map[string]bool{"p0/key": true, "p0/earlier": false, "_publishers/p0": false, "p1/key": false} {
+		if c.isDeletionPending(m, key) != isRefused {
+			t.Errorf("the member refuses key %q: %t; expected %t", key, !isRefused, isRefused)
+		}
+	}
+	if held := m.core.ListUnconfirmedDeletions(); len(held) != 2 || held[0].WithheldSize != size {
+		t.Errorf("the last head has the deletions %+v; expected a revocation that was withheld from size %d", held, size)
+	}
+}
+
+func TestMemberThatCosignsAgainStatesNoWithheldSize(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m, deletion := c.members[0], c.signForcedDeletion("p0", "p0/key", 1000)
+	c.forceAtAll(deletion)
+	c.runCosignedBlocks(12, true)
+	c.applyForcedDeletion(*deletion)
+	c.advanceTime(100)
+	c.requireCosignature(m, 0)
+	c.applyEffects(m)
+	c.startMember(m)
+	if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize != 0 {
+		t.Errorf("the deletions are %+v; expected one without a withheld size", held)
+	}
+}

@@ -30,9 +30,9 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 	}
 	confirmedSize, claims := c.findConfirmedPrefixSize(), make([]protocol.RecordClaim, len(keys))
 	isPolicyWithheld := c.findPolicySuspension() == SuspensionPolicyWithheld
-	for index := range keys {
+	for index, key := range keys {
 		switch {
-		case isDeleted[index]:
+		case isDeleted[index], c.followsWithheldDeletion(key, records[index]):
 			claims[index].Kind = protocol.ClaimDeletionPending
 		case isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize): // The replaced online key may have written it.
 			claims[index].Kind = protocol.ClaimUnavailable
