@@ -125,11 +125,15 @@ func (l *Log) VerifyPolicy(previous *OwnerPolicy, next *SignedPolicy) error {
 
 // ApprovalStatement returns the bytes that the roots of the policy with policySequence sign for t, a Configure or a Retire.
 // They omit the sender and a configuration's FirstEpoch, which depends on the time of posting.
-func (t *Transaction) ApprovalStatement(policySequence uint64) []byte {
+// replacedProposal is the ID of the pending proposal that t replaces, or zero. Both have one sequence, so only that ID prevents a replay.
+func (t *Transaction) ApprovalStatement(policySequence uint64, replacedProposal Hash) []byte {
 	body := Transaction{Ledger: t.Ledger, Log: t.Log, Retire: t.Retire}
 	if t.Configure != nil {
 		body.Configure = new(*t.Configure)
 		body.Configure.FirstEpoch = 0
+	}
+	if !replacedProposal.IsZero() {
+		return Statement("owner replacement", Uint(policySequence), &replacedProposal, Layout(body.codeSigned))
 	}
 	return Statement("owner transaction", Uint(policySequence), Layout(body.codeSigned))
 }
@@ -140,12 +144,12 @@ func (p *OwnerPolicy) HasKey(key PublicKey) bool {
 }
 
 // CheckTransaction returns an error unless p authorizes transaction, a Configure or a Retire with a valid sender signature.
-func (p *OwnerPolicy) CheckTransaction(transaction *Transaction, cache *SignatureCache) error {
+func (p *OwnerPolicy) CheckTransaction(transaction *Transaction, replacedProposal Hash, cache *SignatureCache) error {
 	switch {
 	case !p.HasKey(transaction.Sender):
 		return fmt.Errorf("sender is %s; only the directory owner may configure or retire a log", transaction.Sender)
 	case p.Sequence > 0:
-		return p.CheckApprovals(transaction.ApprovalStatement(p.Sequence), transaction.Approvals, cache)
+		return p.CheckApprovals(transaction.ApprovalStatement(p.Sequence, replacedProposal), transaction.Approvals, cache)
 	case len(transaction.Approvals) > 0:
 		return errors.New("the transaction has approvals, but the directory has no owner policy")
 	}

@@ -152,7 +152,7 @@ func proposeNodeList(command *cobra.Command, config *client.Config, remote *mirr
 	if err != nil {
 		return fmt.Errorf("nothing was posted, because %w", err)
 	}
-	approvals, err := owner.CollectApprovals(requestDirectory, owner.Request{Ledger: remote.Genesis.ID(), CurrentPolicy: *log.GetOwnerPolicy(), Configuration: &next})
+	approvals, err := owner.CollectApprovals(requestDirectory, owner.Request{Ledger: remote.Genesis.ID(), CurrentPolicy: *log.GetOwnerPolicy(), Configuration: &next, ReplacedProposal: log.GetReplacedProposalID(log.ID)})
 	if err != nil {
 		return err
 	}

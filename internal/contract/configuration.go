@@ -12,7 +12,7 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	configuration, log := *transaction.Configure, b.state.LatestLog()
 	latest, descriptor := log.LatestConfiguration(), configuration.Descriptor
 	currentEpoch := b.genesis.Ledger.EpochAt(b.height)
-	if err := log.GetOwnerPolicy().CheckTransaction(transaction, b.cache); err != nil {
+	if err := log.GetOwnerPolicy().CheckTransaction(transaction, log.GetReplacedProposalID(transaction.Log), b.cache); err != nil {
 		return err
 	}
 	switch {
@@ -112,7 +112,7 @@ func (l *LogState) replaceConfigurations(next []protocol.LogConfiguration) {
 }
 
 func (b *block) applyRetirement(log *LogState, transaction *protocol.Transaction) error {
-	if err := b.state.LatestLog().GetOwnerPolicy().CheckTransaction(transaction, b.cache); err != nil {
+	if err := b.state.LatestLog().GetOwnerPolicy().CheckTransaction(transaction, protocol.Hash{}, b.cache); err != nil {
 		return err
 	}
 	if log.Retired {

@@ -13,7 +13,7 @@ func (c *chain) sealPolicy(policy *protocol.SignedPolicy) []byte {
 
 func (c *chain) sealApproved(sender string, log protocol.Hash, transaction protocol.Transaction, policySequence uint64, roots ...string) []byte {
 	transaction.Ledger, transaction.Log = c.genesis.ID(), log
-	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(policySequence), roots...)
+	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(policySequence, protocol.Hash{}), roots...)
 	return transaction.Seal(c.genesis.ID(), log, protocoltest.NewKey(sender))
 }
 
@@ -59,4 +59,28 @@ func TestConfigurationAndRetirementNeedTheThreshold(t *testing.T) {
 		c.addBlock(c.sealApproved("online2", log, transaction, 2, "root2.0", "root2.2"))
 	}
 	c.expectRefusal("the first key in the successor", c.sealApproved("owner", successor.Descriptor.ComputeID(), retirement, 0))
+}
+
+func TestApprovalsOfAReplacedProposalCannotBeReplayed(t *testing.T) {
+	c := newChain(t, 1)
+	c.addBlock(c.sealPolicy(protocoltest.NewPolicy(c.genesis.ID(), c.log.Log, 1)))
+	approve := func(group int) protocol.Transaction {
+		configuration := c.genesis.Log
+		configuration.Sequence, configuration.AggregatorGroups = 1, threeGroups[group:group+1]
+		transaction := protocol.Transaction{Ledger: c.genesis.ID(), Log: c.log.ID, Configure: &configuration}
+		transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(1, c.getLogState().GetReplacedProposalID(c.log.ID)), "root1.0", "root1.1")
+		return transaction
+	}
+	// The online key chooses the first epoch, which the approvals omit.
+	seal := func(transaction protocol.Transaction) []byte {
+		transaction.Configure.FirstEpoch = c.getLogState().GetEarliestFirstEpoch(0)
+		return transaction.Seal(c.genesis.ID(), c.log.ID, protocoltest.NewKey("online1"))
+	}
+	first := approve(1)
+	c.addBlock(seal(first))
+	second := approve(2)
+	c.addBlock(seal(second))
+	c.expectRefusal("the replaced proposal", seal(first))
+	c.expectRefusal("the pending proposal, which would discard its starts", seal(second))
+	c.addBlock(seal(approve(1)))
 }

@@ -31,6 +31,14 @@ func (p *Proposal) ComputeID() protocol.Hash {
 // GetProposal returns the proposal that is not scheduled yet, or nil.
 func (l *LogState) GetProposal() *Proposal { return l.extension.proposal }
 
+// GetReplacedProposalID returns the proposal that the approvals of a configuration of the log logID must name, or zero.
+func (l *LogState) GetReplacedProposalID(logID protocol.Hash) protocol.Hash {
+	if l.extension.proposal == nil || logID != l.ID || !l.HasRulesVersion(5) {
+		return protocol.Hash{}
+	}
+	return l.extension.proposal.ComputeID()
+}
+
 // ListKnownConfigurations is ListConfigurations followed by the proposal.
 func (l *LogState) ListKnownConfigurations() []protocol.LogConfiguration {
 	if l.extension.proposal == nil {

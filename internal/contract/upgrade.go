@@ -15,8 +15,9 @@ const (
 	firstRulesVersion = 1
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
 	// Version 3 adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
-	// LatestRulesVersion schedules a new list of aggregators only after its members have reported their start, and adds owner policies.
-	LatestRulesVersion = 4
+	// Version 4 schedules a new list of aggregators only after its members have reported their start, and adds owner policies.
+	// LatestRulesVersion binds the approvals of a proposal to the one that it replaces.
+	LatestRulesVersion = 5
 )
 
 // logExtension is the state that rules after the first add to a log. It is zero under the first rules.

@@ -126,7 +126,7 @@ func TestSecondWithheldPolicyDoesNotEndTheSuspension(t *testing.T) {
 // retireUnderPolicy returns the last head of m for a retirement that the roots of the first policy have approved.
 func (c *cluster) retireUnderPolicy(m *member) *protocol.RetireResponse {
 	transaction := protocol.Transaction{Ledger: c.genesis.ID(), Log: c.identity.ID, Retire: new(protocol.Retirement)}
-	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(1), protocoltest.ListRoots(1)...)
+	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(1, protocol.Hash{}), protocoltest.ListRoots(1)...)
 	response, err := m.core.Retire(transaction.Seal(c.genesis.ID(), c.identity.ID, protocoltest.NewKey("online1")))
 	c.requireNoError(err)
 	decoded := new(protocol.RetireResponse)

@@ -19,7 +19,7 @@ func (c *Core) checkRetirement(sealed []byte) error {
 	if c.tip == nil {
 		return protocol.Errorf(protocol.CodeUnavailable, "this aggregator has not read the owner policy from the ledger yet")
 	}
-	if err := c.tip.GetOwnerPolicy().CheckTransaction(transaction, log.Cache); err != nil {
+	if err := c.tip.GetOwnerPolicy().CheckTransaction(transaction, protocol.Hash{}, log.Cache); err != nil {
 		return protocol.Errorf(protocol.CodeForbidden, "%v", err)
 	}
 	return c.checkPolicyIsCurrent()

@@ -25,7 +25,9 @@ type Request struct {
 	Policy        *protocol.OwnerPolicy      `json:"policy,omitempty"`
 	Configuration *protocol.LogConfiguration `json:"configuration,omitempty"`
 	RetiredLog    *protocol.LogDescriptor    `json:"retired_log,omitempty"`
-	Approvals     []protocol.Approval        `json:"approvals"`
+	// ReplacedProposal is the ID of the pending proposal that Configuration replaces, or zero.
+	ReplacedProposal protocol.Hash       `json:"replaced_proposal,omitzero"`
+	Approvals        []protocol.Approval `json:"approvals"`
 }
 
 // ReadRequest reads the file at path, and checks its approvals.
@@ -78,7 +80,7 @@ func (r *Request) getStatement() []byte {
 	default:
 		transaction.Log, transaction.Retire = r.RetiredLog.ComputeID(), new(protocol.Retirement)
 	}
-	return transaction.ApprovalStatement(r.CurrentPolicy.Sequence)
+	return transaction.ApprovalStatement(r.CurrentPolicy.Sequence, r.ReplacedProposal)
 }
 
 // GetFingerprint returns a hash of what the roots sign, which they can compare over another channel.

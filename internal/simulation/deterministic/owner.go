@@ -58,7 +58,7 @@ func (o *owner) tick() {
 	configuration.FirstEpoch = update.Tip.GetEarliestFirstEpoch(w.genesis.Ledger.EpochAt(update.TipHeight + 1))
 	configuration.AggregatorGroups = []protocol.AggregatorGroup{w.getIntendedGroup()}
 	transaction := protocol.Transaction{Configure: &configuration}
-	if key := w.approve(&transaction, update.Tip.GetOwnerPolicy()); key.Public() != o.sender {
+	if key := w.approve(&transaction, update.Tip); key.Public() != o.sender {
 		o.sender, o.reconciler = key.Public(), poster.NewReconciler(w.ledgerID, w.identity.ID, key)
 	}
 	w.submitTransactions(o.process, o.reconciler.Reconcile(update.TipHeight, update.FinalHeight, []protocol.Transaction{transaction}))

@@ -65,7 +65,7 @@ func (t *policyThief) attack(final *contract.LogState) {
 		protocol.Transaction{Configure: &successor, Log: successor.Descriptor.ComputeID()}, protocol.Transaction{Policy: forged, Log: w.identity.ID})
 	sender := drawElement(w.random, "owner", "online1")
 	if transaction.Ledger = w.ledgerID; transaction.Policy == nil && sender != "owner" {
-		transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(current.Sequence), "owner", "online1", "root1.0")
+		transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(current.Sequence, protocol.Hash{}), "owner", "online1", "root1.0")
 	}
 	sealed := transaction.Seal(w.ledgerID, transaction.Log, protocoltest.NewKey(sender))
 	if w.submitTransactions(t.process, [][]byte{sealed}); sender == "owner" { // An aggregator that lags may not know the first policy.
@@ -79,12 +79,13 @@ func (t *policyThief) attack(final *contract.LogState) {
 	}
 }
 
-// approve returns the sender of the owner's transaction under policy, and adds the approvals that it needs.
-func (w *world) approve(transaction *protocol.Transaction, policy *protocol.OwnerPolicy) *protocol.PrivateKey {
+// approve returns the sender of the owner's transaction under the policy of log, and adds the approvals that it needs.
+func (w *world) approve(transaction *protocol.Transaction, log *contract.LogState) *protocol.PrivateKey {
+	policy := log.GetOwnerPolicy()
 	if policy.Sequence == 0 {
 		return ownerKey
 	}
 	transaction.Ledger, transaction.Log = w.ledgerID, w.identity.ID
-	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(policy.Sequence), protocoltest.ListRoots(policy.Sequence)[1:]...)
+	transaction.Approvals = protocoltest.Approve(transaction.ApprovalStatement(policy.Sequence, log.GetReplacedProposalID(transaction.Log)), protocoltest.ListRoots(policy.Sequence)[1:]...)
 	return protocoltest.NewKey(fmt.Sprint("online", policy.Sequence))
 }
