@@ -16,4 +16,14 @@
 
 **Test.** `TestValueProofNeedsASavedRead`, and the same vectors in `verify.test.ts`.
 
-**Cost.** One more record proof in the file. Proofs of earlier releases are refused, and their verifiers refuse the new ones.
+**Cost.** One more record proof in the file. The fourth release's verifiers refuse the new proofs.
+
+## Proofs of the fourth release
+
+The first version of the fix could not decode them, which that release's fixture showed at once. Stored data must open, but no verifier can tell an old proof from one that a thief writes in the old format today.
+
+| Option | Assessment |
+| --- | --- |
+| Mark the unsafe verdicts on the ledger, and accept the others | A `consistent` verdict has no spare field, and earlier clients refuse any other layout |
+| Accept the old format if its block precedes a fixed date | Each installation upgrades on another day |
+| Run every check of the old format, and accept it only on request (chosen) | The default is safe, and an archived proof stays verifiable. Version 1 exports have the same rule |

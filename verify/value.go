@@ -24,8 +24,13 @@ type ValueProof struct {
 	Receipt OperationReceipt
 	Verdict protocol.RecordProof
 	// Progress shows that the read is saved. A verdict also covers the entries that follow a withheld owner policy or deletion, which are not.
+	// It is zero in a proof of the fourth release.
 	Progress protocol.RecordProof
 }
+
+// ErrNotProvenSaved says that a proof of the fourth release passes every check that this release made. Together with the
+// provider, a stolen key can make such a proof after its replacement, so accept it only if its origin is trusted.
+var ErrNotProvenSaved = errors.New("it has the format of the fourth release, which does not show that the value is saved")
 
 // Code implements wire.Message.
 func (p *ValueProof) Code(c *wire.Codec) {
@@ -34,11 +39,14 @@ func (p *ValueProof) Code(c *wire.Codec) {
 	p.Salt.Code(c)
 	wire.Optional(c, &p.View)
 	p.Receipt.Code(c)
-	if p.Verdict.Code(c); c.Decoding() && !c.HasInput() {
-		c.Failf("it has no progress record, so it does not show that the value is saved; run 'tallyrod get --proof' with this release")
+	if p.Verdict.Code(c); p.hasProgress() || (c.Decoding() && c.HasInput()) {
+		if p.Progress.Code(c); !p.hasProgress() {
+			c.Failf("the progress record is empty")
+		}
 	}
-	p.Progress.Code(c)
 }
+
+func (p *ValueProof) hasProgress() bool { return len(p.Progress.Record) > 0 }
 
 // ComputeNonceSalt returns the salt of protocol.DeriveNonce for the read.
 func (p *ValueProof) ComputeNonceSalt() protocol.Hash {
@@ -63,6 +71,7 @@ type ProvenValue struct {
 }
 
 // CheckValue verifies that the proof in data shows value as that of key, at most maxAge before now.
+// With ErrNotProvenSaved, it returns the value too.
 func CheckValue(genesis *protocol.Genesis, data []byte, key string, value []byte, now time.Time, maxAge time.Duration) (*ProvenValue, error) {
 	var proof ValueProof
 	if !IsValueProof(data) {
@@ -83,22 +92,26 @@ func CheckValue(genesis *protocol.Genesis, data []byte, key string, value []byte
 	case age > maxAge || age < -maxAge:
 		return nil, fmt.Errorf("the value is proven current at %s, which is %s from this clock; the limit is %s", currentAt.Format(time.RFC3339), age.Abs().Round(time.Second), maxAge)
 	default:
-		return &ProvenValue{Key: key, Version: record.Version, Signer: record.Signer, CurrentAt: currentAt, Epoch: verdict.Epoch}, nil
+		if !proof.hasProgress() {
+			err = ErrNotProvenSaved
+		}
+		return &ProvenValue{Key: key, Version: record.Version, Signer: record.Signer, CurrentAt: currentAt, Epoch: verdict.Epoch}, err
 	}
 }
 
 func (p *ValueProof) verify(genesis *protocol.Genesis) (*protocol.Verdict, error) {
-	var record, progress protocol.Record
-	if err := errors.Join(p.Anchor.Verify(genesis, nil), p.Verdict.Verify(genesis, nil), p.Progress.Verify(genesis, nil)); err != nil {
+	var record protocol.Record
+	if err := errors.Join(p.Anchor.Verify(genesis, nil), p.Verdict.Verify(genesis, nil)); err != nil {
 		return nil, fmt.Errorf("a block is not final on this ledger: %w", err)
 	}
 	log, observation := protocol.NewLog(p.Receipt.Descriptor, nil), &p.Receipt.Observation
 	if wire.Decode(p.Verdict.Record, &record) != nil || record.Verdict == nil || record.Verdict.Outcome != protocol.Consistent || record.Log != log.ID {
 		return nil, fmt.Errorf("the record is not a consistent verdict on log %s", log.ID)
 	}
-	// The saved and the audited head are commitments of one log, so the audit proof links the read to both.
-	if wire.Decode(p.Progress.Record, &progress) != nil || progress.Progress == nil || progress.Log != log.ID || progress.Progress.Saved.Size < observation.Checkpoint.Size {
-		return nil, fmt.Errorf("no progress record shows that log %s has saved the read at size %d", log.ID, observation.Checkpoint.Size)
+	if p.hasProgress() {
+		if err := p.verifyProgress(genesis, log.ID); err != nil {
+			return nil, err
+		}
 	}
 	if _, err := log.VerifyObservation(observation); err != nil {
 		return nil, fmt.Errorf("the server did not sign the read: %w", err)
@@ -111,4 +124,16 @@ func (p *ValueProof) verify(genesis *protocol.Genesis) (*protocol.Verdict, error
 		return nil, errors.New("the nonce of the read does not contain the final block")
 	}
 	return record.Verdict, verifyAuditProof(p.Receipt.AuditProof, observation.Checkpoint.TreeHead, record.Verdict)
+}
+
+// verifyProgress needs no further proof: the saved and the audited head are commitments of one log, so the audit proof links the read to both.
+func (p *ValueProof) verifyProgress(genesis *protocol.Genesis, logID protocol.Hash) error {
+	if err := p.Progress.Verify(genesis, nil); err != nil {
+		return fmt.Errorf("a block is not final on this ledger: %w", err)
+	}
+	var record protocol.Record
+	if size := p.Receipt.Observation.Checkpoint.Size; wire.Decode(p.Progress.Record, &record) != nil || record.Progress == nil || record.Log != logID || record.Progress.Saved.Size < size {
+		return fmt.Errorf("no progress record shows that log %s has saved the read at size %d", logID, size)
+	}
+	return nil
 }

@@ -34,7 +34,11 @@ func TestDataOfTheFourthReleaseOpens(t *testing.T) {
 	t.Parallel()
 	d := checkReleasedData(t, "testdata/fourth-release-devnet.zip")
 	d.saveFile("greeting", "hello")
-	d.expectContains(d.runCommand("verify value-proof.json --genesis genesis.json --key demo/greeting --value greeting --max-age 876000h"), "The file is valid")
+	const verifyValue = "verify value-proof.json --genesis genesis.json --key demo/greeting --value greeting --max-age 876000h"
+	_, refusal := d.runWithCode(exitFailure, "", verifyValue)
+	d.expectContains(refusal, "does not show that the value is saved")
+	d.expectContains(d.runCommand(verifyValue+" --allow-unsaved"), "The file is valid")
+	d.runWithCode(exitFailure, "", verifyValue+" --allow-unsaved --value genesis.json")
 	d.expectContains(d.runCommand("owner show --config owner.yaml"), strings.TrimSpace(d.runCommand("keygen --show online.key")))
 	for _, key := range []string{"demo/forced", "demo/withheld"} {
 		_, message := d.runWithCode(exitFailure, "", "get "+key)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -32,6 +33,7 @@ type expectedValue struct {
 	key, valuePath string
 	value          []byte
 	maxAge         time.Duration
+	allowsUnsaved  bool
 }
 
 func newVerifyCommand() *cobra.Command {
@@ -82,6 +84,7 @@ Exit codes: 0 valid, 1 invalid, 2 a file cannot be read.`,
 	command.Flags().StringVar(&expected.key, "key", "", "the `key` that a value proof must show")
 	command.Flags().StringVar(&expected.valuePath, "value", "", "`file` with the value that it must show")
 	command.Flags().DurationVar(&expected.maxAge, "max-age", 0, "the value must have been current within this `duration`, such as 24h")
+	command.Flags().BoolVar(&expected.allowsUnsaved, "allow-unsaved", false, "accept a value proof of the fourth release, although a replaced key and the provider could forge one")
 	command.MarkFlagsRequiredTogether("key", "value", "max-age")
 	return command
 }
@@ -99,7 +102,11 @@ func readProofFile(command *cobra.Command, path string) ([]byte, error) {
 func checkProofFile(genesis *protocol.Genesis, content []byte, expected *expectedValue) (*verifyResult, error) {
 	if expected.valuePath != "" {
 		proven, err := verify.CheckValue(genesis, content, expected.key, expected.value, time.Now(), expected.maxAge)
-		if err != nil {
+		if errors.Is(err, verify.ErrNotProvenSaved) {
+			if !expected.allowsUnsaved {
+				return nil, fmt.Errorf("%w; run 'tallyrod get --proof' again, or pass --allow-unsaved if you trust the file's origin", err)
+			}
+		} else if err != nil {
 			return nil, err
 		}
 		return &verifyResult{Valid: true, Value: proven, Explanation: []string{

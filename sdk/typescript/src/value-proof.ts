@@ -1,7 +1,7 @@
 import { createInvalidError } from "./errors.js";
 import { type Hex, hexToBytes } from "./protocol/bytes.js";
 import { check } from "./protocol/check.js";
-import { decode, encode, hash, optional, struct, versioned } from "./protocol/codec.js";
+import { decode, encode, hash, optional, struct, trailing, versioned } from "./protocol/codec.js";
 import { FinalityProof, RecordProof, verifyFinality, verifyRecordProof } from "./protocol/finality.js";
 import { type Genesis, parseStartTime } from "./protocol/genesis.js";
 import { buildStatement, hashBytes } from "./protocol/hash.js";
@@ -18,6 +18,8 @@ export interface ExpectedValue {
   key: string;
   value: Uint8Array;
   maxAgeMs: number;
+  /** Accepts a proof of the fourth release, although a replaced key and the provider could forge one. Set it only if its origin is trusted. */
+  allowUnsaved?: boolean;
 }
 
 /** A value that was current at or after `currentAt`, by the validators' clocks, in a saved log that the verdict of `epoch` calls consistent. */
@@ -37,7 +39,8 @@ export async function verifyValueProof(genesis: Genesis, content: Uint8Array, ex
   }
 }
 
-async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value, maxAgeMs }: ExpectedValue): Promise<ProvenValue> {
+async function verifyContent(genesis: Genesis, content: Uint8Array, expected: ExpectedValue): Promise<ProvenValue> {
+  const { key, value, maxAgeMs } = expected;
   check(new TextDecoder().decode(content.subarray(0, MAGIC.length)) === MAGIC, "it is not a proof from 'tallyrod get --proof'");
   const ValueProof = struct({
     anchor: FinalityProof,
@@ -47,13 +50,12 @@ async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value
     observation: Observation,
     auditProof: optional(RangeProof),
     verdictProof: RecordProof,
-    progressProof: RecordProof,
+    progressProof: trailing(RecordProof),
   });
   const proof = decode(versioned(ValueProof), content.subarray(MAGIC.length));
   const { anchor, observation, auditProof } = proof;
   await verifyFinality(genesis, anchor);
   await verifyRecordProof(genesis, proof.verdictProof);
-  await verifyRecordProof(genesis, proof.progressProof);
   const log = new Log(proof.descriptor);
   const { log: logId, verdict } = decode(LedgerRecord, hexToBytes(proof.verdictProof.record));
   check(verdict?.outcome === "consistent" && verdict.audited && logId === log.id, "the record is not a consistent verdict on the log");
@@ -63,8 +65,11 @@ async function verifyContent(genesis: Genesis, content: Uint8Array, { key, value
   const { size, root } = observation.checkpoint;
   check(auditProof && new ProvenRanges(auditProof, verdict.audited).getPrefixRoot(size) === root, "the read is not in the audited log");
   // A verdict also covers the entries that follow a withheld owner policy or deletion, which are not saved.
-  const { log: progressLogId, progress } = decode(LedgerRecord, hexToBytes(proof.progressProof.record));
-  check(progress && progressLogId === log.id && progress.saved.size >= size, "no progress record shows that the read is saved");
+  if (proof.progressProof) {
+    await verifyRecordProof(genesis, proof.progressProof);
+    const { log: progressLogId, progress } = decode(LedgerRecord, hexToBytes(proof.progressProof.record));
+    check(progress && progressLogId === log.id && progress.saved.size >= size, "no progress record shows that the read is saved");
+  } else check(expected.allowUnsaved, "it has the format of the fourth release, which does not show that the value is saved");
 
   const record = getObservedRecord(observation);
   check(observation.key === key, `the proof is for key ${JSON.stringify(observation.key)}`);

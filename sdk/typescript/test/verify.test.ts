@@ -57,6 +57,8 @@ test("a value proof needs a saved read", async () => {
   for (const { name, content, isValid } of vectors.valueProofs) {
     const verification = verifyValueProof(getElement(genesisFiles, 0), hexToBytes(content), expected);
     await (isValid ? verification : assert.rejects(verification, { code: "invalid" }, name));
+    const lenient = verifyValueProof(getElement(genesisFiles, 0), hexToBytes(content), { ...expected, allowUnsaved: true });
+    await (isValid || name === "no progress record" ? lenient : assert.rejects(lenient, { code: "invalid" }, name));
   }
 });
 
