@@ -72,6 +72,9 @@ func (w *world) injectFaults() {
 		w.cutLinks(w.aggregators[0].process, w.network.processes[len(w.validators):], w.plan.faultSlots)
 	}
 	w.injectHandoverFaults()
+	if w.getSlot() == 2 && w.plan.hasFault(faultValidatorPause) && w.drawChance(0.7) {
+		w.startLead()
+	}
 	if w.getSlot() == w.plan.listingSlot {
 		for _, a := range w.aggregators {
 			a.loadListing(w.plan.faultSlots - w.getSlot())

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"math/rand/v2"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/ledgerfault"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -14,6 +15,14 @@ func (p *plan) addValidatorPauses(random *rand.Rand) {
 	p.finality, p.faultyValidatorCount, p.faultSlots = protocol.FinalityQuorum, p.getValidatorFaultLimit(), 8*epochBlocks
 	p.faultKinds = []faultKind{faultValidatorPause, faultClockStep, drawElement(random, faultValidatorPause, drawElement(random, faultKinds...))}
 	p.faultRate, p.clientRate = 0.04, 0.6
+}
+
+// startLead puts every clock an hour ahead for some slots, after which the ledger's slots lead the clocks for the whole run.
+func (w *world) startLead() {
+	const durationSlots = 6
+	w.tracef("every clock is an hour ahead for %d slots", durationSlots)
+	w.recordFault(durationSlots)
+	w.injectLedgerFault(ledgerfault.Fault{ClockStep: &ledgerfault.ClockStep{Slots: 7200, EndSlot: w.getSlot() + durationSlots}})
 }
 
 // pauseValidator stops a validator that keeps its memory. It may stay cut off from the others for as long again.
