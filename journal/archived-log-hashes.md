@@ -32,5 +32,5 @@ One unprovable view also failed the whole list of ledger transactions, with the 
 
 ## Not solved
 
-A new node still copies every hash through its peers, and uploads them again. A new aggregator does so by proofs, one tile at a time, which is too slow for a year of history.
+A new node still copies every hash through its peers, and uploads them again. A new aggregator [did so too slowly](bug-old-hashes-are-copied-too-slowly.md).
 The simulator [got archived hashes later](lookups-of-log-hashes.md).

@@ -70,6 +70,12 @@ func (a *aggregator) registerLogRoutes() {
 		})
 		return response, err
 	}))
+	server.Handle(api.RouteHashGroup, maxQueryBytes, handleWire(maxPageWaiters, func(ctx context.Context, request *api.HashGroupRequest) (wire.Message, error) {
+		if !inbound.IsFromRegisteredNode(ctx) {
+			return nil, api.ErrUnregistered
+		}
+		return buildPage(ctx, a.log.bucket != nil, func() (wire.Message, error) { return a.log.AnswerHashGroup(request) })
+	}))
 	server.Handle(protocol.RouteHolder, maxQueryBytes, handleWire(maxPageCalls, func(ctx context.Context, request *protocol.HolderRequest) (wire.Message, error) {
 		holder, err := a.log.FindWrite(request.Key, request.Version)
 		if err == nil {

@@ -45,12 +45,12 @@ func (a *aggregator) pushPage(start uint64, page *api.Page) {
 	a.log.follower.Push(start, page)
 }
 
-// callSource is follow.Network.Call. A page of entries or values has its own connection, so that it delays no other call, shows its progress and can be canceled.
+// callSource is follow.Network.Call. A page of entries, values or hashes has its own connection, so that it delays no other call, shows its progress and can be canceled.
 func (a *aggregator) callSource(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
 	if !a.canFetchLog() {
 		return errDiskReserve
 	}
-	if records, _ := request.(*protocol.RecordsRequest); route != protocol.RouteEntries && (records == nil || !records.WithValues) {
+	if records, _ := request.(*protocol.RecordsRequest); route != protocol.RouteEntries && route != api.RouteHashGroup && (records == nil || !records.WithValues) {
 		return a.callNode(ctx, endpoint, route, request, response)
 	}
 	client, err := a.node.DialHTTP(endpoint)
@@ -92,6 +92,7 @@ func (a logAuditor) GetProgress() follow.Progress {
 	return follow.Progress{
 		Saved: view.final.Progress.Saved, SavedSize: view.final.Progress.Saved.Size, TrustedSize: findAnchor(view.final).Size, CommittedSize: view.tip.LatestCommitment().Size,
 		IsBehind: a.status.Load().IsLogBehind, IsAwaited: a.intake.isLogAwaited(), NeedsValues: view.needsValues(a.log.self), Groups: groups,
+		PausesHashes: a.log.bucket != nil && a.log.isDiskLow.Load() && a.log.HasExpiredHashes(),
 	}
 }
 

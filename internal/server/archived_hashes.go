@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -35,6 +36,13 @@ func (r *replica) admitWithHashes(call *inbound.Call, views *protocol.ViewList, 
 			admit()
 		}
 	}()
+}
+
+func (r *replica) answerHashGroup(ctx context.Context, request *api.HashGroupRequest) (*api.HashGroup, error) {
+	if !inbound.IsFromRegisteredNode(ctx) {
+		return nil, api.ErrUnregistered
+	}
+	return readPage(ctx, r, true, func() (*api.HashGroup, error) { return r.store.AnswerHashGroup(request) })
 }
 
 // readAuditedNode is a protocol.NodeReader that starts to load an archived node for a later call.

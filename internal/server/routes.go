@@ -46,6 +46,7 @@ func (r *replica) registerRoutes() {
 	public.Handle(protocol.RouteProof, maxQueryBytes, serveStoredLog(r, r.answerProof))
 	public.Handle(protocol.RouteRecords, maxQueryBytes, serveStoredLog(r, r.answerRecords))
 	public.Handle(protocol.RouteRecordsAt, maxQueryBytes, serveStoredLog(r, r.answerRecordsAt))
+	public.Handle(api.RouteHashGroup, maxQueryBytes, serveStoredLog(r, r.answerHashGroup))
 	public.Handle(protocol.RouteHolder, maxQueryBytes, serveQuery(r, r.answerHolder))
 	public.Handle(protocol.RouteServerState, 0, serveQuery(r, r.answerServerState))
 	public.Mount(StatusPath, http.HandlerFunc(r.serveStatus))

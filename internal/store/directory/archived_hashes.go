@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -18,8 +19,8 @@ import (
 // The bottom level of the log's tiles leaves the local disk in groups, once their entries are pruned. The upper
 // levels stay, and verify each tile that comes back (journal/archived-log-hashes.md).
 const (
-	// HashGroupEntries is the number of leaf hashes in one group, which is one object.
-	HashGroupEntries = TileWidth * TileWidth
+	// HashGroupEntries is TileWidth tiles.
+	HashGroupEntries = api.HashGroupEntries
 	tileBytes        = TileWidth * len(protocol.Hash{})
 	// archivedLevel is the level of the tile key that marks a group as archived.
 	archivedLevel = 255
@@ -215,6 +216,12 @@ func (s *Store) ListExpiredHashGroups(limit int) (groups []uint64, err error) {
 	return groups, nil
 }
 
+// HasExpiredHashes reports whether ListExpiredHashGroups would return a group.
+func (s *Store) HasExpiredHashes() bool {
+	groups, _ := s.ListExpiredHashGroups(1) // The uploads report the same error.
+	return len(groups) > 0
+}
+
 // ArchiveHashGroup deletes the tiles of an expired group once upload has stored their verified hashes durably.
 func (s *Store) ArchiveHashGroup(group uint64, upload func(content []byte) error) error {
 	archived, content := s.current.Load(), make([]byte, 0, TileWidth*tileBytes)
@@ -260,4 +267,22 @@ func (s *Store) readStoredTile(current *dataset, id tileID, groups map[uint64]ti
 		}
 	}
 	return groups[group][id.index%TileWidth*TileWidth:][:TileWidth], nil
+}
+
+// AnswerHashGroup answers api.RouteHashGroup. It reads an archived group with one request, and waits for that.
+func (s *Store) AnswerHashGroup(request *api.HashGroupRequest) (response *api.HashGroup, err error) {
+	current, archivedGroups := s.current.Load(), map[uint64]tileHashes{}
+	if held := current.state.Load(); request.Group >= held.Head.Size/HashGroupEntries || request.Group*HashGroupEntries < held.FirstHashIndex {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "group is %d; this node has the hashes from index %d to %d", request.Group, held.FirstHashIndex, held.Head.Size)
+	}
+	response = &api.HashGroup{Leaves: make([]protocol.Hash, 0, HashGroupEntries)}
+	for index := range uint64(TileWidth) {
+		bottomRow, err := s.readStoredTile(current, tileID{0, request.Group*TileWidth + index}, archivedGroups)
+		if err != nil || len(bottomRow) < TileWidth {
+			return nil, cmp.Or(err, errInGap)
+		}
+		response.Leaves = append(response.Leaves, bottomRow...)
+	}
+	response.Start, err = readFrontier(request.Group*HashGroupEntries, current.hashes.readNode)
+	return response, err
 }

@@ -57,3 +57,34 @@ func TestOldMessagesWithArchivedHashesDoNotStopAFollower(t *testing.T) {
 	forged := p.log.SignCheckpoint(protocol.TreeHead{Size: 1000, Root: protocol.Hash{1}}, serverKey)
 	testutil.WaitUntil(t, testTimeout, "the conflict", func() bool { return errors.Is(h.addCheckpoint(forged), directory.ErrOtherBranch) })
 }
+
+func TestListedLogCopiesWholeGroupsOfHashes(t *testing.T) {
+	p := newProvider(t)
+	_, err := p.store.SequenceAll(make([]directory.Batch, 2*directory.HashGroupEntries+1000), directory.Commit{})
+	testutil.RequireNoError(t, err)
+	p.appendBatch()
+	p.saveAndPrune()
+	var groupCount atomic.Int64
+	h := p.startHolder(func(ctx context.Context, request wire.Message) (wire.Message, error) {
+		switch request := request.(type) {
+		case *api.HashGroupRequest:
+			group, err := p.store.AnswerHashGroup(request)
+			if err == nil && groupCount.Add(1) <= 2 {
+				group.Leaves[7][0]++
+			}
+			return group, err
+		case *protocol.ProofRequest:
+			if len(request.Positions) > 1 && request.Positions[0] < 2*directory.HashGroupEntries {
+				t.Errorf("the hashes from index %d are requested by proofs", request.Positions[0])
+			}
+		}
+		return p.answerRequest(ctx, request)
+	})
+	h.waitForCopy()
+	for _, size := range []uint64{8, directory.HashGroupEntries + 8, 2*directory.HashGroupEntries + 8} {
+		expected, _ := p.store.HeadAt(size)
+		if actual, err := h.store.HeadAt(size); actual != expected || err != nil {
+			t.Errorf("HeadAt(%d) is %+v, %v; expected %+v", size, actual, err, expected)
+		}
+	}
+}

@@ -117,6 +117,8 @@ func answerFromStore(store *directory.Store, checkpoint protocol.Checkpoint, req
 		return store.AnswerPage(request, checkpoint, protocol.Proposal{})
 	case *protocol.RecordsRequest:
 		return store.AnswerRecords(request)
+	case *api.HashGroupRequest: // The follower must also work with proofs, as an earlier release gives them.
+		return nil, api.ErrUnregistered
 	case *protocol.RecordsAtRequest:
 		return store.AnswerRecordsAt(request)
 	}

@@ -40,6 +40,8 @@ type Progress struct {
 	IsAwaited bool
 	// NeedsValues says that this node must hold the values.
 	NeedsValues bool
+	// PausesHashes says that old hashes must leave the disk before more are copied.
+	PausesHashes bool
 	// Groups are those of the final configurations. Any f+1 members of one can vouch for a listing.
 	Groups []protocol.AggregatorGroup
 }

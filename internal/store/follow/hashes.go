@@ -2,9 +2,12 @@ package follow
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -14,46 +17,90 @@ const (
 	leavesPerProof = 3 * directory.TileWidth
 	// proofsPerPage proofs are requested at once.
 	proofsPerPage = 16
+	// groupsPerPage groups of hashes are requested at once.
+	groupsPerPage = 4
 )
 
 // bulkTiming paces the transfers that no cosignature waits for.
 var bulkTiming = Timing{PollMillis: 50, HedgeMillis: 200}
 
 func (f *Follower) getHashDemand() Demand {
-	if f.store.GetStatus().FirstHashIndex > 0 {
+	if f.store.GetStatus().FirstHashIndex > 0 && !f.auditor.GetProgress().PausesHashes {
 		return DemandMissing
 	}
 	return DemandNone
 }
 
-// fetchHashes copies the log hashes that a listing skipped, from the newest to the oldest.
+// fetchHashes copies the log hashes that a listing skipped, from the newest to the oldest. It takes whole groups, or else proofs up to the next one.
 func (f *Follower) fetchHashes(_ context.Context, attempt *Attempt) error {
-	for end := f.store.GetStatus().FirstHashIndex; end > 0; end = f.store.GetStatus().FirstHashIndex {
-		head, err := f.store.HeadAt(end)
-		if protocol.HasCode(err, protocol.CodePruned) {
-			return nil // Another listing has replaced the log.
-		} else if err != nil {
-			return err
-		}
-		proofCount := (end + leavesPerProof - 1) / leavesPerProof
-		begin := (proofCount - min(proofCount, proofsPerPage)) * leavesPerProof
-		leaves, starts := make([]protocol.Hash, end-begin), make([]protocol.Frontier, min(proofCount, proofsPerPage))
-		var calls errgroup.Group
-		for index := range starts {
-			calls.Go(func() (err error) {
-				offset := index * leavesPerProof
-				starts[index], err = attempt.Source.fetchLeaves(head, begin+uint64(offset), leaves[offset:min(len(leaves), offset+leavesPerProof)])
+	for end := f.store.GetStatus().FirstHashIndex; end > 0 && f.getHashDemand() != DemandNone; end = f.store.GetStatus().FirstHashIndex {
+		pages := attempt.Source.fetchHashGroups(end)
+		if len(pages) == 0 {
+			head, err := f.store.HeadAt(end)
+			if protocol.HasCode(err, protocol.CodePruned) {
+				return nil // Another listing has replaced the log.
+			} else if err != nil {
 				return err
-			})
+			}
+			page, err := attempt.Source.fetchProvenHashes(head)
+			if err != nil {
+				return SourceError{err}
+			}
+			pages = append(pages, page)
 		}
-		if err := calls.Wait(); err != nil {
-			return SourceError{err}
+		byteCount := 0
+		for _, page := range pages {
+			if err := f.store.PrependHashes(page.Start, page.Leaves); err != nil {
+				return err
+			}
+			byteCount += len(page.Leaves) * len(protocol.Hash{})
 		}
-		if err := f.store.PrependHashes(starts[0], leaves); err != nil || !attempt.Report(len(leaves)*len(protocol.Hash{}), begin > 0) {
-			return err
+		if !attempt.Report(byteCount, pages[len(pages)-1].Start.Size > 0) {
+			return nil
 		}
 	}
 	return nil
+}
+
+// fetchHashGroups returns the unverified groups that end at index end, the last one first, as far as source provides them.
+func (source Source) fetchHashGroups(end uint64) []api.HashGroup {
+	if end%api.HashGroupEntries != 0 {
+		return nil
+	}
+	groupCount := end / api.HashGroupEntries
+	groups := make([]api.HashGroup, min(groupCount, groupsPerPage))
+	var calls sync.WaitGroup
+	for index := range groups {
+		calls.Go(func() {
+			request, group := &api.HashGroupRequest{Group: groupCount - 1 - uint64(index)}, &groups[index]
+			if source(api.RouteHashGroup, request, group) != nil || group.Start.Size != request.Group*api.HashGroupEntries {
+				group.Leaves = nil
+			}
+		})
+	}
+	calls.Wait()
+	if index := slices.IndexFunc(groups, func(group api.HashGroup) bool { return len(group.Leaves) != api.HashGroupEntries }); index >= 0 {
+		return groups[:index]
+	}
+	return groups
+}
+
+// fetchProvenHashes returns the last leaf hashes of head, which are all of one group.
+func (source Source) fetchProvenHashes(head protocol.TreeHead) (api.HashGroup, error) {
+	groupBegin := (head.Size - 1) / api.HashGroupEntries * api.HashGroupEntries
+	proofCount := (head.Size - groupBegin + leavesPerProof - 1) / leavesPerProof
+	begin := groupBegin + (proofCount-min(proofCount, proofsPerPage))*leavesPerProof
+	leaves, starts := make([]protocol.Hash, head.Size-begin), make([]protocol.Frontier, min(proofCount, proofsPerPage))
+	var calls errgroup.Group
+	for index := range starts {
+		calls.Go(func() (err error) {
+			offset := index * leavesPerProof
+			starts[index], err = source.fetchLeaves(head, begin+uint64(offset), leaves[offset:min(len(leaves), offset+leavesPerProof)])
+			return err
+		})
+	}
+	err := calls.Wait()
+	return api.HashGroup{Start: starts[0], Leaves: leaves}, err
 }
 
 // fetchLeaves fills leaves with the proven leaf hashes of head from the even index begin on. It returns the frontier at begin.
