@@ -25,7 +25,12 @@ func (n *Network) RunRepairs(ctx context.Context, repairer *values.Repairer, fet
 		return DemandNone
 	}
 	transfer.Fetch = func(_ context.Context, attempt *Attempt) error {
-		fetchValues := attempt.Source.FetchValues
+		fetchValues := func(missing *values.Missing) ([]protocol.Bytes, error) {
+			if repairer.GetSavedSize == nil {
+				return attempt.Source.FetchValues(missing)
+			}
+			return attempt.Source.fetchValuesAt(missing, max(missing.LogSize, repairer.GetSavedSize()))
+		}
 		if fetch != nil {
 			fetchValues = fetch(attempt.endpoint, attempt.Source)
 		}
@@ -42,9 +47,14 @@ func (n *Network) RunRepairs(ctx context.Context, repairer *values.Repairer, fet
 	return tasks.Wait()
 }
 
-// FetchValues is a values.FetchFunction. It asks for the page that starts with the entry of missing, and then for the one that starts with its record:
-// the latest, and if that is a later write, the one at the log size of missing.
-func (source Source) FetchValues(missing *values.Missing) (fetched []protocol.Bytes, err error) {
+// FetchValues is a values.FetchFunction.
+func (source Source) FetchValues(missing *values.Missing) ([]protocol.Bytes, error) {
+	return source.fetchValuesAt(missing, missing.LogSize)
+}
+
+// fetchValuesAt asks for the page that starts with the entry of missing, and then for the one that starts with its
+// record: the latest, and if that is a later write, the one at logSize.
+func (source Source) fetchValuesAt(missing *values.Missing, logSize uint64) (fetched []protocol.Bytes, err error) {
 	if missing.HasEntry && !missing.IsListed {
 		var page api.Page
 		err := source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: protocol.EntriesRequest{Start: missing.LogSize - 1, WithValues: true}, AcceptsProposal: true}, &page)
@@ -57,9 +67,9 @@ func (source Source) FetchValues(missing *values.Missing) (fetched []protocol.By
 	if err := source(protocol.RouteRecords, &request, &page); err != nil && !protocol.HasCode(err, protocol.CodeNotFound) {
 		return nil, err
 	}
-	if len(page.Records) > 0 && page.Records[0].Write.Version > missing.Version && !missing.HasEntry {
+	if len(page.Records) > 0 && page.Records[0].Write.Version > missing.Version {
 		var earlier protocol.RecordsResponse
-		if source(protocol.RouteRecordsAt, &protocol.RecordsAtRequest{Size: missing.LogSize, RecordsRequest: request}, &earlier) == nil {
+		if source(protocol.RouteRecordsAt, &protocol.RecordsAtRequest{Size: logSize, RecordsRequest: request}, &earlier) == nil {
 			page.Records = append(page.Records, earlier.Records...)
 		}
 	}

@@ -34,10 +34,34 @@ func TestRebuiltHolderGetsTheSavedStateOfALogThatIsNeverSavedAgain(t *testing.T)
 		h := p.openHolder(crashdisk.New(), refuseRequest, peer.answerRequest)
 		h.auditor = savedAuditor{h}
 		h.startRun().waitForCopy()
-		testutil.WaitUntil(t, testTimeout, "the saved value", func() bool {
-			page, err := h.store.AnswerRecordsAt(&protocol.RecordsAtRequest{Size: savedSize, RecordsRequest: protocol.RecordsRequest{WithValues: true}})
-			return err == nil && len(page.Records) == 1 && page.Records[0].Write == saved.Write && page.Records[0].CheckValue() == nil
-		})
+		h.waitForRecordAt(savedSize, saved)
 		peer = h
 	}
+}
+
+func TestHolderWithoutValuesFetchesOneThatAnUnsavedWriteHasReplaced(t *testing.T) {
+	p := newProvider(t)
+	p.appendBatch(p.makeWrite("key", 100))
+	saved := p.records["key"]
+	p.appendTicks(1000)
+	peer := p.startHolder(p.answerRequest)
+	h := p.openHolder(crashdisk.New(), refuseRequest, peer.answerRequest)
+	h.omitsValues.Store(true)
+	peer.waitForCopy()
+	h.startRun().waitForEntries()
+	p.saveLog()
+	savedSize := p.store.Size()
+	testutil.RequireNoError(t, peer.store.Prune(savedSize-1))
+	p.appendBatch(p.makeWrite("key", 200))
+	h.waitForEntries()
+	h.omitsValues.Store(false)
+	h.waitForRecordAt(savedSize, saved)
+}
+
+// waitForRecordAt returns once expected, with its value, is the only record at log size size.
+func (h *holder) waitForRecordAt(size uint64, expected protocol.WriteWithValue) {
+	testutil.WaitUntil(h.provider.t, testTimeout, "the saved value", func() bool {
+		page, err := h.store.AnswerRecordsAt(&protocol.RecordsAtRequest{Size: size, RecordsRequest: protocol.RecordsRequest{WithValues: true}})
+		return err == nil && len(page.Records) == 1 && page.Records[0].Write == expected.Write && page.Records[0].CheckValue() == nil
+	})
 }
