@@ -60,7 +60,9 @@ func (i *intake) acceptSubmission(core *audit.Core, submitted *submission) (err 
 	} else {
 		epoch, err = core.CheckClient(submitted.attestation.Client)
 	}
-	if err == nil && i.log.isDiskFull.Load() && slices.Contains(submitted.statuses, protocol.ViewUnknown) {
+	// A full disk takes the unknown views of attestations until they overflow the table in memory.
+	if err == nil && i.log.isDiskFull.Load() && slices.Contains(submitted.statuses, protocol.ViewUnknown) &&
+		(submitted.kind == kindViewQuery || i.status.Load().OverflowEpochCount > 0) {
 		err = errDiskReserve // A conflicting view convicts, so it is taken.
 	}
 	if err == nil && !submitted.isMatched() {

@@ -14,7 +14,7 @@ import (
 // The provider or a publisher can append without bound. An aggregator keeps a reserve of its disk,
 // so that it still serves what it has saved, posts reports and evidence, and answers a migration.
 
-var errDiskReserve = protocol.Errorf(protocol.CodeOverloaded, "this aggregator's disk is nearly full, so it stores no further entries, values or attestations")
+var errDiskReserve = protocol.Errorf(protocol.CodeOverloaded, "this aggregator's disk is nearly full, so it stores no further entries or values")
 
 // checkDiskReserve sets isDiskLow, isDiskFull, isReserveSpent and attestationShareBytes.
 func (a *aggregator) checkDiskReserve() error {
@@ -29,7 +29,7 @@ func (a *aggregator) checkDiskReserve() error {
 		a.node.Logger.Warn("the disk is nearly full, so the servers are asked to refuse puts", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)
 	}
 	if isFull := usage.IsFull(); !a.log.isDiskFull.Swap(isFull) && isFull {
-		a.node.Logger.Error("the disk is nearly full, so the replay and the intake pause", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)
+		a.node.Logger.Error("the disk is nearly full, so the replay pauses", "free_bytes", usage.FreeBytes, "reserve_bytes", usage.ReserveBytes)
 	}
 	return nil
 }
@@ -50,10 +50,10 @@ func (a *aggregator) canFetchLog() bool {
 		(a.config.Generation > 0 && !a.log.isReserveSpent.Load() && view != nil && view.final.Progress.ConsistentSize == 0 && a.findMissingData(view) != "")
 }
 
-// refuseWithoutDiskSpace guards a route that stores what its callers send.
+// refuseWithoutDiskSpace guards a route for attestations. They may use the reserve, because a refusal would delay their epoch's verdict.
 func (a *aggregator) refuseWithoutDiskSpace(handle inbound.Handler) inbound.Handler {
 	return func(call *inbound.Call) {
-		if a.log.isDiskFull.Load() {
+		if a.log.isReserveSpent.Load() {
 			call.Fail(errDiskReserve)
 		} else {
 			handle(call)

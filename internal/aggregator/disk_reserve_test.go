@@ -49,6 +49,13 @@ func TestDiskReserveStopsGrowthAndKeepsSavedValuesAvailable(t *testing.T) {
 	if c.requireNoError(c.callAggregator(0, api.RouteCosign, &api.CosignRequest{Page: &api.Page{EntriesResponse: *page}, MinimumSize: view.Size}, &response)); response.ReplayedSize >= view.Size {
 		t.Fatalf("the node stored %d entries in its reserve", response.ReplayedSize)
 	}
+	c.requireNoError(c.callAggregator(0, protocol.RouteAttest, c.newAttestation(2, view), new(protocol.Acknowledgment)))
+	if err := c.callAggregator(0, protocol.RouteView, &protocol.ViewQuery{Log: c.server.log.ID, View: view}, emptyMessage); !protocol.HasCode(err, protocol.CodeOverloaded) {
+		t.Errorf("a query of an unknown view has error %v; expected CodeOverloaded", err)
+	}
+	disk.freeBytes.Store(maxReserveBytes/4 - 1)
+	height = c.getStatus(0).TipHeight
+	c.waitUntil("a final block", func() bool { return c.getStatus(0).FinalHeight > height })
 	for route, request := range map[string]wire.Message{
 		protocol.RouteAttest: c.newAttestation(1, view), protocol.RouteView: &protocol.ViewQuery{Log: c.server.log.ID, View: view},
 	} {

@@ -97,7 +97,7 @@ func (l *replayedLog) GetStatus() audit.LogStatus {
 	return audit.LogStatus{
 		Size: status.Head.Size, Proposal: status.Proposal, Checkpoint: status.Checkpoint, FirstHashSize: status.FirstHashIndex, IsDiskFull: l.isDiskFull.Load(),
 		ValuesSize: l.getValuesSize(view, status.Head.Size), OmitsValues: view != nil && !view.needsValues(l.self), IsFetchingValues: l.isFetchingValues(view),
-		HasBacklog: l.follower.HasBacklog(),
+		HasBacklog: l.follower.HasBacklog(), RefusesAttestations: l.isReserveSpent.Load(),
 	}
 }
 

@@ -46,7 +46,7 @@ func (l *replayedLog) ListMissingValues(size uint64) (listed []audit.MissingValu
 // getValuesSize returns LogStatus.ValuesSize for a log of logSize entries.
 func (l *replayedLog) getValuesSize(view *ledgerView, logSize uint64) uint64 {
 	if l.isDiskFull.Load() || view == nil {
-		return 0 // A node that refuses attestations must not report ok.
+		return 0 // A node that refuses views must not report ok.
 	} else if !view.needsValues(l.self) {
 		return logSize
 	}

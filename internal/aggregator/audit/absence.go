@@ -5,13 +5,13 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// absence tracks the blocks during which this node was down, paused, cut off, recovering or at its disk reserve.
+// absence tracks the blocks during which this node was down, paused, cut off, recovering or without room for attestations.
 type absence struct {
 	// lastHeight is the greatest tip height that this node has seen while not absent, or 0 if that is unknown. It is stored without a sync.
 	lastHeight uint64
 	// extendedEpoch stays the acknowledgment epoch below extendedEndHeight, unless it closes without this node.
 	extendedEpoch, extendedEndHeight uint64
-	// wasDiskFull says that the disk has been full since lastHeight.
+	// wasDiskFull says that it has lacked that room since lastHeight.
 	wasDiskFull bool
 	// polledHeight is the tip height at a peer's latest poll, or at the end of the recovery.
 	polledHeight uint64
@@ -36,7 +36,7 @@ func (c *Core) recordPresence() {
 	if dueHeight := c.absence.polledHeight + protocol.MaxForkDepth; c.tipHeight > dueHeight && c.absence.attestedHeight <= dueHeight {
 		c.extendWindow(c.absence.polledHeight)
 	}
-	if lastHeight > 0 && c.log.IsDiskFull {
+	if lastHeight > 0 && c.log.RefusesAttestations {
 		c.absence.wasDiskFull = true
 		return
 	}

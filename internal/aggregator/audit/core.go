@@ -33,8 +33,8 @@ type LogStatus struct {
 	FirstHashSize uint64
 	// IsFetchingValues says that other nodes may still provide the values beyond ValuesSize, so they do not count as withheld.
 	IsFetchingValues bool
-	// IsDiskFull says that this node fetches nothing and refuses attestations.
-	IsDiskFull bool
+	// IsDiskFull says that this node fetches nothing. RefusesAttestations says that it has no room for those either.
+	IsDiskFull, RefusesAttestations bool
 	// HasBacklog says that this node has received entries that it has not replayed.
 	HasBacklog bool
 }

@@ -8,7 +8,7 @@ import (
 // setDisksFull applies to the first memberCount members.
 func (c *cluster) setDisksFull(memberCount int, isFull bool) {
 	for _, m := range c.members[:memberCount] {
-		m.log.status.IsDiskFull = isFull
+		m.log.status.IsDiskFull, m.log.status.RefusesAttestations = isFull, isFull
 	}
 }
 
