@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
@@ -24,7 +25,7 @@ import (
 const (
 	retirementTimeout = 30 * time.Second
 	retryInterval     = 250 * time.Millisecond
-	// Once a quorum has answered, the other aggregators may take stragglerTimeout, or tieBreakTimeout if the heads differ.
+	// Once a quorum has answered, the other aggregators may take stragglerTimeout, or tieBreakTimeout if the heads differ or the provider has withheld something.
 	stragglerTimeout = time.Second
 	tieBreakTimeout  = 5 * time.Second
 )
@@ -122,6 +123,7 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 	defer cancel()
 	var heads wait.Value[[]memberHead]
 	var calls sync.WaitGroup
+	var hasWithheldSize atomic.Bool // A faulty member in the first quorum could void it.
 	if m.WithoutAggregators {
 		time.AfterFunc(tieBreakTimeout, cancel)
 	}
@@ -144,8 +146,11 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 				if problems[index], responses[index] = nil, &last; last.IsUncertain {
 					problems[index] = fmt.Errorf("%s: %w", member.URL, errUncertain)
 				}
+				if last.PolicyWithheldSize > 0 || len(last.Deletions) > 0 {
+					hasWithheldSize.Store(true)
+				}
 				all := setMemberHead(&heads, log.Configurations, member, memberHead{protocol.LastHead{Head: last.Head}, last.IsUncertain})
-				if hasQuorum(log.Configurations, all) && slices.ContainsFunc(all, func(other memberHead) bool { return other.Head != last.Head }) {
+				if hasQuorum(log.Configurations, all) && (hasWithheldSize.Load() || slices.ContainsFunc(all, func(other memberHead) bool { return other.Head != last.Head })) {
 					time.AfterFunc(tieBreakTimeout, cancel)
 				} else if hasQuorum(log.Configurations, all) {
 					time.AfterFunc(stragglerTimeout, cancel)

@@ -55,7 +55,7 @@ func (c *Core) Cosign() (*protocol.Cosignature, Suspension) {
 		c.adoptMinReadSize()
 	}
 	if head := c.getCosignableHead(); head.Size > 0 && (state.latest == nil || state.latest.Head != head) {
-		c.cosignedHeads[c.header.epoch] = head
+		c.cosignedHeads[c.header.epoch], c.forced.withheld.vouchedSize = head, max(c.forced.withheld.vouchedSize, head.Size)
 		state.latest = new(state.membership.CosignWithMinReadSize(head, c.forced.minReadSize, state.membership.Member, c.config.Key))
 		c.confirmations.addMatched(*state.latest, c.header.epoch)
 	}

@@ -87,10 +87,11 @@ func (d *pendingDeletion) makeKey() string { return makeKey(kindDeletion, 0, d.H
 // forcedDeletions is a member's state of the deletions that the server must apply (journal/forced-deletions.md).
 type forcedDeletions struct {
 	// pending is in order of arrival. byKey and usage, by source, follow from it.
-	pending []*pendingDeletion
-	byKey   map[string][]*pendingDeletion
-	usage   map[protocol.PublicKey]*quota
-	offers  offers
+	pending  []*pendingDeletion
+	byKey    map[string][]*pendingDeletion
+	usage    map[protocol.PublicKey]*quota
+	offers   offers
+	withheld withheldSizes
 	// recovered has what the peers held when this node started or took over.
 	recovered map[protocol.PublicKey]*recoveredDeletions
 	// minReadSize is 0, or a size at which the log had made the latest due deletion invalid. A smaller view may lack that deletion.

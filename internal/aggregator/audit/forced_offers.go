@@ -122,7 +122,7 @@ func (c *Core) updateOffers() {
 	for _, held := range o.slots {
 		// This needs a log that contains every head which this node has cosigned. After a conviction there is no further one to wait for.
 		if held.withheldSize == 0 && ((c.isDue(held) && c.cosigner.hasCaughtUp) || (held.isOffered() && c.hasCaughtUp && c.isConvicted())) {
-			held.withheldSize, o.hasWithheldSizes = c.getLastHead().Size, true
+			held.withheldSize, o.hasWithheldSizes = c.boundDeletionSize(held, c.getLastHead().Size), true
 			c.putDeletion(held)
 		}
 	}

@@ -225,7 +225,9 @@ func (c *cluster) runBlocks(count uint64) {
 			for _, peer := range c.listRunning() {
 				if key := peer.key.Public(); peer != m && !peer.isUnreachable && !m.isPollingStopped {
 					if summary := peer.core.Summarize(m.core.NeedsCompleteSummary(key)); !peer.isMuted {
-						m.core.ReceiveSummary(key, summary)
+						received := new(audit.Summary)
+						c.requireNoError(wire.Decode(wire.Encode(summary), received))
+						m.core.ReceiveSummary(key, received)
 					}
 				}
 			}

@@ -37,7 +37,7 @@ func (c *Core) ClaimRecords(keys []string) (*Membership, []protocol.RecordClaim,
 		case isPolicyWithheld && records[index].LogSize > max(c.policy.logSize, confirmedSize): // The replaced online key may have written it.
 			claims[index].Kind = protocol.ClaimUnavailable
 		default:
-			claims[index] = c.claimRecord(records[index], confirmedSize)
+			claims[index], c.forced.withheld.vouchedSize = c.claimRecord(records[index], confirmedSize), max(c.forced.withheld.vouchedSize, records[index].LogSize)
 		}
 	}
 	if !c.containsHead(head) {

@@ -38,7 +38,7 @@ func (c *Core) recordFinalPolicy() {
 
 func (c *Core) recordPolicyLogSize() {
 	if c.policy.signed != nil && c.policy.logSize == 0 && c.hasCaughtUp && c.log.Size > 0 {
-		c.policy.logSize = c.getLastHead().Size
+		c.policy.logSize = c.boundPolicySize(c.getLastHead().Size)
 		c.putValue(string(kindPolicy), &c.policy)
 	}
 }

@@ -56,6 +56,10 @@ type Summary struct {
 	MinReadSize uint64
 	// Backlog has the sender's queued and voided deletions, if the peer needs all.
 	Backlog []HeldDeletion
+	// WithheldSizes is empty, or has for each of Deletions 0 or a size beyond which the sender has cosigned nothing and served nothing that it concerns.
+	WithheldSizes []uint64
+	// PolicyWithheldSize is the same for an owner policy that the sender's log lacks.
+	PolicyWithheldSize uint64
 }
 
 // Code implements wire.Message.
@@ -76,8 +80,15 @@ func (s *Summary) Code(c *wire.Codec) {
 	wire.Optional(c, &s.Cosignature)
 	wire.List(c, &s.Evidence, 1)
 	api.CodeDeletions(c, &s.Deletions)
-	if c.Uint(&s.MinReadSize); len(s.Backlog) > 0 || c.HasInput() {
+	if c.Uint(&s.MinReadSize); len(s.Backlog) > 0 || len(s.WithheldSizes) > 0 || s.PolicyWithheldSize > 0 || c.HasInput() {
 		wire.List(c, &s.Backlog, protocol.MaxHeldDeletions)
+		if count := c.Count(len(s.WithheldSizes), api.MaxForcedDeletions); c.Decoding() && count > 0 {
+			s.WithheldSizes = make([]uint64, count)
+		}
+		for index := range s.WithheldSizes {
+			c.Uint(&s.WithheldSizes[index])
+		}
+		c.Uint(&s.PolicyWithheldSize)
 	}
 }
 
@@ -118,7 +129,7 @@ func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, PolicySequence: c.policy.getSequence(), LastHead: c.getLastHead(), IsComplete: true}
 	summary.Cosignature, summary.Deletions, summary.MinReadSize = c.GetLastCosignature(), c.ListForcedDeletions(), c.forced.minReadSize
-	if needsAll {
+	if c.addWithheldSizes(summary); needsAll {
 		summary.Backlog = c.listBacklog()
 	}
 	status := c.config.Log.GetStatus()
@@ -161,6 +172,7 @@ func (c *Core) ReceiveSummary(peer protocol.PublicKey, summary *Summary) {
 	answer := peerAnswer{summary.AcknowledgmentEpoch, summary.ActiveSequence, summary.PolicySequence, summary.OverflowEpoch}
 	c.recordHandoverAnswer(peer, answer, summary.LastHead)
 	c.adoptDeletions(peer, summary)
+	c.receiveWithheldSizes(peer, summary)
 	c.forced.peerMinReadSize = max(c.forced.peerMinReadSize, summary.MinReadSize)
 	c.peerHeads.addHead(peer, summary.LastHead, c.log.Size, c.tipHeight)
 	c.recordPeerProposal(peer, summary.Proposal, summary.LastHead)

@@ -120,6 +120,7 @@ func (c *Core) restore(stored []effect.Write) error {
 			return fmt.Errorf("stored key %x: %w", write.Key, err)
 		}
 	}
+	c.forced.withheld.vouchedSize = max(c.log.Size, c.suspension.retained.Size)
 	return nil
 }
 

@@ -8,24 +8,28 @@ import (
 )
 
 const (
-	forcedQuotaPath = "internal/aggregator/audit/forced_quota.go"
-	ownerPolicyPath = "internal/aggregator/audit/owner_policy.go"
+	forcedQuotaPath   = "internal/aggregator/audit/forced_quota.go"
+	withheldSizesPath = "internal/aggregator/audit/withheld_sizes.go"
+	ownerPolicyPath   = "internal/aggregator/audit/owner_policy.go"
 
 	modelSeedCount, modelBatchSize = 64, 8
 )
 
 // memberMutants need several keys and publishers, so TestDeletionModel of package audit must catch them.
 var memberMutants = map[string][]patch{
-	"voided deletion is dropped":          {{forcedCorePath, "!held.TargetsRecord(read.record, held.RecordVersion)", "true"}},
-	"voided deletion targets any record":  {{"protocol/voided_deletions.go", "(current.Version == recordVersion ||", "(true ||"}},
-	"voided deletion is enforced":         {{forcedCorePath, "state = deletionVoided; !held", "state = deletionValid; !held"}},
-	"one peer proves a voided deletion":   {{forcedPeersPath, "!c.isInHonestBacklog(peer, claimed)", "false"}},
-	"backlog is not recovered":            {{forcedPeersPath, "len(summary.Backlog) > 0 &&", "false &&"}},
-	"replaced owner key stays valid":      {{forcedCorePath, " || c.policy.signed.ExcludesSigner(&held.Write)", ""}},
-	"clocks of a queued deletion run":     {{forcedOffersPath, "false, c.nowMillis+ForcedDelayMillis, 0", "false, held.dueMillis, 0"}},
-	"one signer takes every slot":         {{forcedQuotaPath, " && q.byClass[class] < maxFreeRatio*free", ""}},
-	"withheld size outlasts cosigning":    {{forcedOffersPath, "held.withheldSize = 0", "_ = held"}},
-	"policy size of an empty disk counts": {{ownerPolicyPath, "c.policy.logSize = c.getLastHead().Size", "c.policy.logSize = 1"}, {ownerPolicyPath, "return size\n", "return min(size, c.policy.logSize)\n"}},
+	"voided deletion is dropped":         {{forcedCorePath, "!held.TargetsRecord(read.record, held.RecordVersion)", "true"}},
+	"voided deletion targets any record": {{"protocol/voided_deletions.go", "(current.Version == recordVersion ||", "(true ||"}},
+	"voided deletion is enforced":        {{forcedCorePath, "state = deletionVoided; !held", "state = deletionValid; !held"}},
+	"one peer proves a voided deletion":  {{forcedPeersPath, "!c.isInHonestBacklog(peer, claimed)", "false"}},
+	"backlog is not recovered":           {{forcedPeersPath, "len(summary.Backlog) > 0 &&", "false &&"}},
+	"replaced owner key stays valid":     {{forcedCorePath, " || c.policy.signed.ExcludesSigner(&held.Write)", ""}},
+	"clocks of a queued deletion run":    {{forcedOffersPath, "false, c.nowMillis+ForcedDelayMillis, 0", "false, held.dueMillis, 0"}},
+	"one signer takes every slot":        {{forcedQuotaPath, " && q.byClass[class] < maxFreeRatio*free", ""}},
+	"withheld size outlasts cosigning":   {{forcedOffersPath, "held.withheldSize = 0", "_ = held"}},
+	"empty disk ignores its peers' sizes": {
+		{withheldSizesPath, "bound = max(bound, claims[group.Quorum()-1])", ""}, {withheldSizesPath, ", c.findConfirmedPrefixSize())", ")"},
+	},
+	"policy size precedes a cosignature": {{ownerPolicyPath, "return size\n", "return min(size, 1)\n"}},
 }
 
 func TestMemberMutantsAreCaught(t *testing.T) {

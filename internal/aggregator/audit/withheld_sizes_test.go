@@ -1,0 +1,69 @@
+package audit_test
+
+import (
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// replaceDisks gives each member an empty disk in turn, while another overstates its sizes in one summary.
+func (c *cluster) replaceDisks() {
+	for index, m := range c.members {
+		m.disk, m.log = map[string][]byte{}, new(memoryLog)
+		c.startMember(m)
+		m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: c.getHeight(), FinalHeight: c.finalHeight, Tip: c.getState(c.getHeight()), Final: c.getState(c.finalHeight)})
+		m.core.ReceiveSummary(c.members[(index+1)%4].key.Public(), &audit.Summary{LastHead: protocol.TreeHead{Size: 1 << 40}})
+		c.runCosignedBlocks(4, true)
+	}
+}
+
+func TestRebuiltMembersRecoverTheSizeFromWhichARevocationWasWithheld(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.forceAtAll(c.signForcedDeletion("owner", "_publishers/p0", 1000))
+	c.runCosignedBlocks(12, true)
+	cosignedSize, size := c.members[0].core.GetLastCosignature().Head.Size, c.server.Size()
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("stolen")))
+	c.runCosignedBlocks(2, true)
+	c.replaceDisks()
+	c.runCosignedBlocks(12, true)
+	for index, m := range c.members {
+		if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize < cosignedSize || held[0].WithheldSize > size {
+			t.Errorf("member %d has the deletions %+v; expected one with a size from %d to %d", index, held, cosignedSize, size)
+		}
+	}
+	if saved := c.getState(c.getHeight()).Progress.Saved; saved.Size > size {
+		t.Errorf("the saved size is %d; expected at most %d, before the put", saved.Size, size)
+	}
+}
+
+func TestRebuiltMembersRecoverTheSizeFromWhichAPolicyWasWithheld(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.finalizePolicy()
+	cosignedSize, size := c.members[0].core.GetLastCosignature().Head.Size, c.server.Size()
+	writeKey(c.server, "by the replaced key", "value")
+	c.runCosignedBlocks(2, true)
+	c.replaceDisks()
+	for index, m := range c.members {
+		if stated := c.retireUnderPolicy(m).PolicyWithheldSize; stated < cosignedSize || stated > size {
+			t.Errorf("member %d states size %d; expected %d to %d", index, stated, cosignedSize, size)
+		}
+	}
+}
+
+// The member has cosigned up to its restart, whatever its peers claim.
+func TestPeersCannotLowerTheWithheldSizeBelowTheMembersOwnDisk(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m, revocation := c.members[0], c.signForcedDeletion("owner", "_publishers/p0", 1000)
+	c.forceAtAll(revocation)
+	c.runCosignedBlocks(4, true)
+	cosignedSize := m.core.GetLastCosignature().Head.Size
+	c.startMember(m)
+	c.runCosignedBlocks(2, true)
+	for _, peer := range c.members[1:] {
+		m.core.ReceiveSummary(peer.key.Public(), &audit.Summary{Deletions: []protocol.Write{*revocation}, WithheldSizes: []uint64{1}})
+	}
+	if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize < cosignedSize {
+		t.Errorf("the deletions are %+v; expected one with a size of at least %d", held, cosignedSize)
+	}
+}
