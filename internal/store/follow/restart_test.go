@@ -11,6 +11,8 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/crashdisk"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/values"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // stopAfterSaving returns the disk of a holder that had every value of the saved log, and then ran appendUnsaved.
@@ -84,5 +86,39 @@ func TestRestartFindsWhatIsMissingBesideItsCompleteSize(t *testing.T) {
 			})
 			p.openHolder(h.simulatePowerLoss(), p.answerRequest).startRun().waitForCopy()
 		})
+	}
+}
+
+// silentStorage has moved every blob, and answers no request until released is closed.
+type silentStorage struct {
+	values.BlobStore
+	released chan struct{}
+}
+
+func (silentStorage) GetLocation() string                            { return "bucket" }
+func (s silentStorage) GetLocal(hash protocol.Hash) ([]byte, error)  { return s.Get(hash) }
+func (s silentStorage) GetStored(hash protocol.Hash) ([]byte, error) { return s.Get(hash) }
+
+func (s silentStorage) IsShared(protocol.Hash) (bool, error) {
+	<-s.released
+	return false, errDown
+}
+
+func TestRestartDoesNotWaitForASilentBucket(t *testing.T) {
+	p := newProvider(t)
+	p.appendBatch(p.makeWrite("saved", 40_000))
+	disk := p.stopAfterSaving(func(*holder) { p.appendBatch(p.makeWrite("unsaved", 40_000)) })
+	testutil.RequireNoError(t, disk.RemoveAll("log/blobs"))
+	released := make(chan struct{})
+	defer close(released)
+	store, err := directory.Open(directory.Options{Path: "log", Log: p.log, MayLackValues: true, FileSystem: disk,
+		ShareBlobs: func(local values.BlobStore) values.SharedBlobStore { return silentStorage{local, released} }})
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { testutil.RequireNoError(t, store.Close()) })
+	h := &holder{provider: p}
+	h.Follower = NewFollower(newNetwork(p.answerRequest), p.log, store, h)
+	testutil.WaitUntil(t, testTimeout, "the claim of the unsaved entries", h.startRun().hasValues)
+	if _, err := store.GetBlobs().Get(p.records["unsaved"].Write.ValueHash); err != nil {
+		t.Errorf("the holder claims an unsaved value that it has not fetched again: %v", err)
 	}
 }

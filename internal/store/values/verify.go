@@ -38,24 +38,22 @@ func (r *Repairer) runVerification(ctx context.Context) error {
 		if resetCount == verifiedResetCount && start.Before(dueTime) {
 			return nil
 		}
-		if !isLocallyVerified {
-			isVerified, err := r.verifyChangedBlobs(ctx)
+		if !isLocallyVerified && r.GetSavedSize != nil {
+			isVerified, err := r.verifyUnsavedBlobs(ctx)
 			if err != nil {
 				return err
 			}
 			inventory.runLocked(func() {
-				if isLocallyVerified = isVerified; isVerified && inventory.resetCount == resetCount {
+				if isVerified && inventory.resetCount == resetCount {
 					inventory.hasVerifiedLocalBlobs = true
 				}
 			})
 		}
-		err := r.verifyBlobs(ctx, wasVerified, r.verifyBlob)
+		err := r.verifyBlobs(ctx, wasVerified)
 		isVerified := wasVerified || err == nil
 		if protocol.HasCode(err, protocol.CodeUnavailable) {
 			r.Logger.Warn("cannot verify the values", "error", err)
-			if err = nil; !isLocallyVerified && r.GetSavedSize != nil {
-				err = r.verifyBlobs(ctx, true, r.verifyLocalBlob)
-			}
+			err = nil
 		}
 		inventory.runLocked(func() {
 			if inventory.resetCount == resetCount && err == nil {
@@ -69,25 +67,30 @@ func (r *Repairer) runVerification(ctx context.Context) error {
 	})
 }
 
-// verifyChangedBlobs reports whether it has verified every blob that an earlier process has not.
-func (r *Repairer) verifyChangedBlobs(ctx context.Context) (isVerified bool, err error) {
+// verifyUnsavedBlobs examines the blobs that no earlier process has verified, without a request to shared
+// storage, which may be silent. isVerified is false if that would be all the work of verifyBlobs.
+func (r *Repairer) verifyUnsavedBlobs(ctx context.Context) (isVerified bool, err error) {
 	hashes, hasCompleteSize, err := r.Store.ListChangedBlobs()
-	if err != nil || !hasCompleteSize {
+	verify := r.verifyBlob
+	_, isShared := r.Store.GetBlobs().(SharedBlobStore)
+	if isShared {
+		if verify = r.verifyLocalBlob; err == nil && !hasCompleteSize {
+			hashes, err = r.Store.ListReferencedBlobs()
+		}
+	}
+	if err != nil || (!isShared && !hasCompleteSize) {
 		return false, err
 	}
-	if err = r.verifyHashes(ctx, hashes, false, r.verifyBlob); protocol.HasCode(err, protocol.CodeUnavailable) {
-		err = r.verifyHashes(ctx, hashes, true, r.verifyLocalBlob)
-	}
-	return err == nil, err
+	return true, r.verifyHashes(ctx, hashes, true, verify)
 }
 
-// verifyBlobs calls verify for each referenced blob, up to the first error.
-func (r *Repairer) verifyBlobs(ctx context.Context, isSequential bool, verify func(protocol.Hash) error) error {
+// verifyBlobs examines each referenced blob, up to the first error.
+func (r *Repairer) verifyBlobs(ctx context.Context, isSequential bool) error {
 	hashes, err := r.Store.ListReferencedBlobs()
 	if err != nil {
 		return err
 	}
-	return r.verifyHashes(ctx, hashes, isSequential, verify)
+	return r.verifyHashes(ctx, hashes, isSequential, r.verifyBlob)
 }
 
 func (r *Repairer) verifyHashes(ctx context.Context, hashes []protocol.Hash, isSequential bool, verify func(protocol.Hash) error) error {
@@ -117,7 +120,7 @@ func (r *Repairer) verifySuspects() error {
 func (r *Repairer) verifyBlob(hash protocol.Hash) error {
 	isDamaged, err := isBlobDamaged(r.Store.GetBlobs(), hash)
 	if isDamaged {
-		return r.addDamagedBlob(hash, 0)
+		return r.addDamagedBlob(hash)
 	} else if err == nil {
 		r.Store.GetInventory().RemoveBlob(hash) // Shared storage may have got it from another node, or before its write was applied.
 	}
@@ -125,25 +128,33 @@ func (r *Repairer) verifyBlob(hash protocol.Hash) error {
 }
 
 // verifyLocalBlob lets a store that opens during an outage of shared storage hold new entries, as a running one does.
-// A blob that is not local counts as damaged if its write is not saved, so that no first claim of it is unverified.
+// A blob that is not local counts as missing if its write is not saved, so that no first claim of it is unverified.
 func (r *Repairer) verifyLocalBlob(hash protocol.Hash) error {
 	isDamaged, err := isLocalBlobDamaged(r.Store.GetBlobs(), hash)
-	if errors.Is(err, fs.ErrNotExist) {
-		return r.addDamagedBlob(hash, r.getSavedSize())
-	} else if isDamaged {
-		return r.addDamagedBlob(hash, 0)
+	if isDamaged {
+		return r.addDamagedBlob(hash)
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	neededCount, err := r.addBlobWrites(hash, r.getSavedSize())
+	if neededCount > 0 {
+		r.Store.GetInventory().AddSuspect(hash) // Shared storage usually has it.
 	}
 	return err
 }
 
-// addDamagedBlob adds the writes after the first size entries that need the blob with hash.
-func (r *Repairer) addDamagedBlob(hash protocol.Hash, size uint64) error {
-	wasKnown := r.Store.GetInventory().IsMissing(hash)
+// addBlobWrites adds the writes after the first size entries that need the blob with hash, and returns their number.
+func (r *Repairer) addBlobWrites(hash protocol.Hash, size uint64) (neededCount int, err error) {
 	writes, err := r.Store.ListBlobWrites(hash)
 	if err != nil {
-		return err
+		return 0, err
 	}
-	neededCount, err := r.addNeeded(slices.DeleteFunc(writes, func(write Missing) bool { return write.LogSize <= size }))
+	return r.addNeeded(slices.DeleteFunc(writes, func(write Missing) bool { return write.LogSize <= size }))
+}
+
+func (r *Repairer) addDamagedBlob(hash protocol.Hash) error {
+	wasKnown := r.Store.GetInventory().IsMissing(hash)
+	neededCount, err := r.addBlobWrites(hash, 0)
 	if neededCount > 0 && !wasKnown {
 		r.Logger.Error("a stored value is missing or damaged, and will be fetched again", "hash", hash)
 	}
