@@ -22,4 +22,15 @@ var (
 	ErrRetired        = fmt.Errorf("%w: the directory owner has retired the log, and it has no successor yet", ErrUnavailable)
 	ErrUnverified     = fmt.Errorf("%w: the view is not confirmed, and the latest verdict of the log is unverified", ErrUnavailable)
 	ErrUnconfirmed    = fmt.Errorf("%w: the view is not confirmed", ErrUnavailable)
+
+	ErrDeletionPending       = fmt.Errorf("%w: a deletion of the key, or the revocation of its publisher, is pending", ErrUnavailable)
+	ErrDeletionForced  error = deletionForcedError{}
 )
+
+type deletionForcedError struct{}
+
+func (deletionForcedError) Error() string {
+	return "the provider has not confirmed the deletion, so the aggregators enforce it: they confirm no read or write until it applies"
+}
+
+func (deletionForcedError) Unwrap() error { return ErrUnknownOutcome }

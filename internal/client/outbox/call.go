@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ type call struct {
 	repeatedID                   protocol.OperationID
 	firstRepeatAt, repeatTimeout time.Duration
 	isOverdue                    bool
+	// isDetached says that the caller waits for nothing more.
+	isDetached bool
 }
 
 // task is a mutation on its way to a result. It is in its queue's waiting list, or has a write, or is done.
@@ -46,6 +49,9 @@ type task struct {
 	submittedAt    time.Duration
 	// hasRead says that the queue's version is from a read by the task's own call.
 	hasRead, isDone bool
+	// forcing is nil unless the task is a deletion that the client may force. deferredCause ends such a task once the members have been asked.
+	forcing       *forcing
+	deferredCause error
 }
 
 // CountSubmittable returns how many of the leading mutations may share a call and still take effect in order; at least one
@@ -66,12 +72,19 @@ func CountSubmittable(mutations []Mutation) int {
 func (e Submit) apply(o *Outbox) {
 	c := &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, skipsConfirmation: e.SkipsConfirmation, repeatTimeout: e.RepeatTimeout}
 	o.calls[c.id] = c
+	delay := o.config.ForceDelay
+	if e.RemainingTime > 0 {
+		delay = min(delay, max(e.RemainingTime/2, o.config.MinForceDelay))
+	}
 	for _, mutation := range e.Mutations {
-		o.addTask(c, mutation)
+		if t := o.addTask(c, mutation); o.config.ForcesDeletions && t.ValueHash.IsZero() {
+			t.forcing = &forcing{queue: t.queue, operationID: t.OperationID, task: t}
+			o.addForcing(t.forcing, o.now+delay)
+		}
 	}
 }
 
-func (o *Outbox) addTask(c *call, mutation Mutation) {
+func (o *Outbox) addTask(c *call, mutation Mutation) *task {
 	queue := o.changeQueue(mutation.Key)
 	if !c.requiresConfirmation {
 		for _, earlier := range queue.retryingCalls {
@@ -81,10 +94,15 @@ func (o *Outbox) addTask(c *call, mutation Mutation) {
 	} else {
 		queue.retryingCalls = append(queue.retryingCalls, c.id)
 	}
+	if forced := queue.findUnresolvedCopy(); forced != nil && forced.task == nil && !forced.forcing.mayOffer { // The new call may let it be offered.
+		forced.forcing.retryAt = min(forced.forcing.retryAt, o.now+o.config.MinResendDelay)
+		o.wakeForcing(forced.forcing.retryAt)
+	}
 	version, isRecent := o.versions.find(mutation.Key, o.now)
 	queue.version, queue.isVersionRecent, queue.retryAt = max(queue.version, version), isRecent, 0
 	added := &task{Mutation: mutation, call: c, queue: queue, initialVersion: queue.version, submittedAt: o.now}
 	c.tasks, queue.waiting = append(c.tasks, added), append(queue.waiting, added)
+	return added
 }
 
 func (c *call) listOpenTasks() []*task {
@@ -94,12 +112,17 @@ func (c *call) listOpenTasks() []*task {
 // isNext reports whether t is the next task to be signed for its key. It waits for the end of an earlier call, unless it can follow a running request.
 func (o *Outbox) isNext(t *task) bool {
 	queue := t.queue
-	if len(queue.waiting) == 0 || queue.waiting[0] != t {
+	if len(queue.waiting) == 0 || queue.waiting[0] != t || t.isBehindCopy() {
 		return false
 	}
 	count := len(queue.pending)
 	return count == 0 || queue.getLastPending().task == nil ||
 		(!t.IsConditional && o.canExtendChain(queue, count, uint64(len(t.Value))) && queue.pending[0].isInFlight())
+}
+
+// isBehindCopy reports whether t must stay unsigned until a forced copy has an outcome.
+func (t *task) isBehindCopy() bool {
+	return (!t.ValueHash.IsZero() || t.IsConditional) && t.queue.findUnresolvedCopy() != nil
 }
 
 // isUnsent reports whether the task's write is the next to be sent, for the first time with its signature.
@@ -116,14 +139,16 @@ func (o *Outbox) needsRead(t *task) bool {
 // advanceTask does what an open task needs no request for.
 func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 	switch queue := t.queue; {
+	case t.deferredCause != nil:
+		o.finishDeferredTask(t)
 	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional && !o.needsHolder(queue):
 		o.moveWritesUp(queue)
 	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version:
 		o.stopWrite(t.write, t.newConditionError())
 	case remainingTime > 0 && o.isBacklogged(t, remainingTime):
-		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
-	case t.write == nil && t.precedesForcedDeletion:
-		o.failTask(t, fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", t.Key, clienterror.ErrUnavailable))
+		if err := fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable); !o.deferFailure(t, err) {
+			o.failTask(t, err)
+		}
 	case !o.isNext(t) || o.needsRead(t):
 	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
 		o.createWrite(t)
@@ -152,11 +177,12 @@ func (o *Outbox) createWrite(t *task) {
 		o.failTask(t, err)
 		return
 	}
-	t.write = &write{value: t.Value, task: t}
+	if t.write = (&write{value: t.Value, task: t, forcing: t.forcing}); t.forcing != nil {
+		t.forcing.write = t.write
+	}
 	t.write.Record = Record{
 		Sequence: o.nextSequence, State: Pending, ValueBytes: uint64(len(t.Value)), IsUnconditional: !t.IsConditional, IsReplacement: t.call.cancellation != nil,
-		HasForcedCopy: t.forcedVersion > 0,
-		Write:         protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
+		Write: protocol.Write{Key: t.Key, Tombstone: t.ValueHash.IsZero(), ValueHash: t.ValueHash, OperationID: t.OperationID, Signer: o.config.Signer},
 	}
 	t.write.Write.RegistrationVersion, _ = o.findRegistration(t.Key)
 	if o.insertWrite(t.write); o.config.HasStore && len(t.Value) > 0 {
@@ -167,36 +193,16 @@ func (o *Outbox) createWrite(t *task) {
 	o.reopenWrite(t.write, t.queue.version, o.config.Log.Binding)
 }
 
-func (e DeletionForced) apply(o *Outbox) {
-	queue := o.queues[e.Key]
-	if queue == nil {
-		return
-	}
-	for _, t := range queue.waiting {
-		t.RecordForcedDeletion(e)
-	}
-	for _, pending := range queue.pending {
-		if pending.task != nil {
-			pending.task.RecordForcedDeletion(e)
-		}
-	}
-	if deletion := o.writesByID[e.OperationID]; deletion != nil && (deletion.isActive() || deletion.IsStopped) {
-		deletion.HasForcedCopy = true
-		o.markDirty(deletion)
-	}
+func (e Detach) apply(o *Outbox) {
+	c := o.calls[e.Call]
+	c.isDetached = !e.AwaitsForcing
+	o.detachCall(c, e.Cause)
 }
-
-func (e Detach) apply(o *Outbox) { o.detachCall(o.calls[e.Call], e.Cause) }
 
 func (o *Outbox) detachCall(c *call, cause error) {
 	for _, t := range c.listOpenTasks() {
-		switch last := t.queue.getLastPending(); {
-		case t.write != nil:
-			o.detachWrite(t.write, cause)
-		case last != nil:
-			o.failTask(t, fmt.Errorf("key %q was not written, because its version %d is still pending: %w", t.Key, last.Write.Version, cause))
-		default:
-			o.failTask(t, cause)
+		if !o.deferFailure(t, cause) {
+			o.endTask(t, cmp.Or(t.deferredCause, cause))
 		}
 	}
 	if c.cancellation != nil {
@@ -204,11 +210,28 @@ func (o *Outbox) detachCall(c *call, cause error) {
 	}
 }
 
-// detachWrite tells the caller of unresolved, if it has one, that the outcome is unknown.
+// detachWrite ends the task of unresolved, if it has one, with an unknown outcome. A deletion is forced first.
 func (o *Outbox) detachWrite(unresolved *write, cause error) {
-	if unresolved.task == nil {
-		return
+	if t := unresolved.task; t != nil && !o.deferFailure(t, cause) {
+		o.endTask(t, cause)
 	}
+}
+
+// endTask gives up on an open task. The outcome of one with a write is unknown, and any other is never written.
+func (o *Outbox) endTask(t *task, cause error) {
+	switch last := t.queue.getLastPending(); {
+	case t.write != nil:
+		o.reportUnknownOutcome(t.write, cause)
+	case t.isBehindCopy():
+		o.failTask(t, fmt.Errorf("%w: nothing was written, because an earlier deletion of key %q could replace it: %w", clienterror.ErrDeletionPending, t.Key, cause))
+	case last != nil:
+		o.failTask(t, fmt.Errorf("key %q was not written, because its version %d is still pending: %w", t.Key, last.Write.Version, cause))
+	default:
+		o.failTask(t, cause)
+	}
+}
+
+func (o *Outbox) reportUnknownOutcome(unresolved *write, cause error) {
 	if unresolved.State == Pending {
 		unresolved.IsDetached = true
 		o.markDirty(unresolved)
@@ -216,7 +239,15 @@ func (o *Outbox) detachWrite(unresolved *write, cause error) {
 	if problem := unresolved.Problem; problem != nil && !errors.Is(cause, problem) {
 		cause = fmt.Errorf("%w; earlier error: %s", cause, problem.Error())
 	}
-	o.completeWrite(unresolved, fmt.Errorf("%w: key %q version %d is %s: %w", clienterror.ErrUnknownOutcome, unresolved.Write.Key, unresolved.Write.Version, unresolved.State, cause))
+	o.completeWrite(unresolved, fmt.Errorf("%w: key %q version %d is %s: %w", unresolved.getOutcomeError(), unresolved.Write.Key, unresolved.Write.Version, unresolved.State, cause))
+}
+
+// getOutcomeError returns the error that describes a write without an outcome.
+func (w *write) getOutcomeError() error {
+	if w.ForcedCopy != nil && w.forcing != nil && w.forcing.isAcknowledged {
+		return clienterror.ErrDeletionForced
+	}
+	return clienterror.ErrUnknownOutcome
 }
 
 // completeWrite gives the caller of completed, if it has one, its status and err.

@@ -27,6 +27,8 @@ func (e Cancel) apply(o *Outbox) {
 	o.calls[e.Call] = &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, cancellation: started}
 	if target == nil {
 		started.err = fmt.Errorf("%w: the outbox has no write with operation ID %x", clienterror.ErrNotFound, e.OperationID)
+	} else if target.ForcedCopy != nil && target.State == Pending {
+		started.err = fmt.Errorf("%w: the deletion of key %q cannot be canceled, because the aggregators may hold it", target.getOutcomeError(), target.Write.Key)
 	} else if target.isActive() {
 		o.stopWrite(target, fmt.Errorf("%w: key %q version %d was canceled", ErrWithdrawn, target.Write.Key, target.Write.Version))
 	}
@@ -88,6 +90,8 @@ func (c *call) getCancellationResult(commitErr error) (result Result) {
 		result.Err = fmt.Errorf("%w: no node has the entry that tells whether key %q version %d was applied", clienterror.ErrUnknownOutcome, key, version)
 	case result.Receipt != Receipt{}:
 		result.Err = fmt.Errorf("%w: key %q version %d is already %s; only a new write can replace it", clienterror.ErrConflict, key, version, result.State)
+	case result.ForcedCopy != nil && errors.Is(c.cancellation.err, clienterror.ErrUnknownOutcome):
+		result.Err = c.cancellation.err
 	default:
 		result.Err = errors.Join(fmt.Errorf("%w: key %q version %d is no longer sent, but it was not superseded, so a server that received it may apply it",
 			clienterror.ErrUnknownOutcome, key, version), c.cancellation.err)

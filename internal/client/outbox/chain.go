@@ -35,7 +35,7 @@ func (q *keyQueue) countInFlight() int {
 // canExtendChain reports whether a write of valueBytes may be sent behind the first count pending writes of queue.
 // A server stages a large value only once the version before it is taken.
 func (o *Outbox) canExtendChain(queue *keyQueue, count int, valueBytes uint64) bool {
-	return count > 0 && count < o.config.MaxChainWrites && o.HasFormat2() &&
+	return count > 0 && count < o.config.MaxChainWrites && o.HasFormat2() && queue.findUnresolvedCopy() == nil &&
 		max(valueBytes, queue.pending[count-1].ValueBytes) <= o.config.MaxChainedValueBytes
 }
 

@@ -28,8 +28,7 @@
 //     the store refuses is never sent.
 //  5. Conflicts. Only a confirmed or saved log proves that another write holds a write's version. That write has then failed, and so have
 //     the queued ones whose known version is lower, because a retry could undo another client's revocation. There are two exceptions for an
-//     unconditional write: it gets a new version if its caller still waits, unless it is a put and the client has forced a later deletion
-//     of the key; and it moves up if it lost to an earlier write of the same client. In entry format 2 the response has the key's latest
+//     unconditional write: it gets a new version if its caller still waits, and it moves up if it lost to an earlier write of the same client. In entry format 2 the response has the key's latest
 //     entry, so the retry needs no read.
 //  6. Refusal of one write, or another holder in an unconfirmed response. The client reads the registration and the key under require, as
 //     docs/protocol.md says. Unless that proves the outcome, it sends the write to another replica at once. After three refusals it backs off
@@ -39,8 +38,8 @@
 //     requests of at most half its size. A single write that is refused with 413, and that a read does not show as applied, is withdrawn.
 //     So is a put that is refused with 424, if a deletion that the client can sign waits behind it. Each conditional deletion behind the
 //     put then moves down. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
-//     has replaced its signer. Neither 413 nor 403 withdraws an unconditional deletion that has no call and that the client can sign,
-//     because it would then not be forced. Resending takes the keys in turn, so one write cannot block those of other keys.
+//     has replaced its signer. Neither 413 nor 403 withdraws a deletion that the client can sign and force.
+//     Resending takes the keys in turn, so one write cannot block those of other keys.
 //  8. Withdrawal. A withdrawn write is no longer sent, and becomes failed or receipted when the holder of its version is seen, or failed if
 //     its registration has changed first. One that was never sent is failed at once, or after a confirmed read if an earlier client queued
 //     it, because the store may be a backup. The unconditional writes queued behind it move down one version, as do those behind a write
@@ -57,4 +56,24 @@
 //     If the successor lacks the version before a write, an unconditional one whose caller waits takes the next version. If only withdrawn
 //     writes have the missing versions, the writes behind them move down as in rule 8. Any other waits for it, but is withdrawn after three
 //     refusals once a later write of the client is waiting behind it.
+//
+// # Forced deletions
+//
+// A deletion that has no confirmed receipt after 3 s, or whose call fails, gets a forced copy for the members. A driver runs [PollForcing] and
+// its rounds beside the calls. journal/forced-deletions-in-the-outbox.md has the reasons.
+//
+//  10. Storage. The copy is one more signature of the deletion's record, and is offered only once that is stored. A deletion without a
+//     version gets its record together with a copy that has no limit, and has no ordinary signature while that copy can apply.
+//  11. Duration. A deletion is forced for as long as it is pending or its receipt is unconfirmed, whatever becomes of its call. While an
+//     earlier deletion of the key is forced and its caller waits, a later one gets no copy.
+//  12. At most once. All copies of a deletion have one version, until a confirmed log shows that none can apply. The limit passes no version that
+//     an ordinary signature may hold, and the ordinary version stays between the two. A conditional deletion's copy skips no version. Without a
+//     caller, a copy is signed or offered only directly after the members have shown a version that the call knew, or an earlier write of the
+//     client. One without a limit is also offered over a tombstone, and while the caller of a later unconditional write waits.
+//  13. Order. The commit of a first copy keeps the key's earlier writes from getting another version, and its earlier unsigned calls fail.
+//     Later puts and conditional deletions wait unsigned, and no later write is sent, until a confirmed read has ended the copy.
+//     A later unconditional deletion is forced meanwhile, with a higher version.
+//  14. Outcome. A deletion with a copy stays pending, and cannot be canceled. A confirmed read ends the copy if it shows the holder of its version,
+//     another registration or a successor log. The deletion is superseded if that holder is pruned, or if it has lost its version and the key has
+//     reached the limit.
 package outbox

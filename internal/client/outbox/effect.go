@@ -1,6 +1,10 @@
 package outbox
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // Effects is what a driver must do after an event.
 type Effects struct {
@@ -16,8 +20,12 @@ type Effects struct {
 	Aborted []CallID
 	// RetriesStopped are the calls whose requests no longer repeat a failed confirmation, because a call that needs none waits for them.
 	RetriesStopped []CallID
+	// WakesForcing asks for a PollForcing.
+	WakesForcing bool
 
-	// Request, IsDone and WakeAt answer a Poll. WakeAt, unless it is 0, ends a wait even if no effect does.
+	// Rounds answer a PollForcing, and run concurrently.
+	Rounds []ForceRound
+	// Request answers a Poll, and IsDone and WakeAt either kind. WakeAt, unless it is 0, ends a wait even if no effect does.
 	Request *Request
 	IsDone  bool
 	WakeAt  time.Duration
@@ -64,6 +72,18 @@ type Request struct {
 	Writes     []OutgoingWrite
 	// RefusedBy names the replicas to try last for Writes.
 	RefusedBy []string
+}
+
+// ForceRound is one protocol.ForceRequest for every member of group 0. ForceAnswered ends it.
+type ForceRound struct {
+	// Deletion is the operation ID that names the round.
+	Deletion protocol.OperationID
+	Key      string
+	// Version, unless it is 0, asks whether the write of OperationID holds it.
+	Version     uint64
+	OperationID protocol.OperationID
+	// Copy is nil, or the stored copy that the members are to enforce.
+	Copy *protocol.Write
 }
 
 // Search names what would decide the unresolved writes of one key.

@@ -34,18 +34,6 @@ type Mutation struct {
 	// IsConditional applies the change only if the key's version is ExpectedVersion.
 	IsConditional   bool
 	ExpectedVersion uint64
-	// precedesForcedDeletion forbids a version above the known one, whose holder may be that deletion.
-	precedesForcedDeletion bool
-	// forcedVersion is that of the deletion's forced copy, or 0 if it has none that can apply.
-	forcedVersion uint64
-}
-
-// RecordForcedDeletion takes the fact that the client forces m, or a later deletion of the key. Only an unconditional put could undo that.
-func (m *Mutation) RecordForcedDeletion(forced DeletionForced) {
-	if m.OperationID == forced.OperationID {
-		m.forcedVersion = forced.Version
-	}
-	m.precedesForcedDeletion = !m.ValueHash.IsZero() && !m.IsConditional
 }
 
 // Submit starts a call that puts each mutation behind the unresolved writes of its key. See CountSubmittable.
@@ -56,6 +44,8 @@ type Submit struct {
 	RequiresConfirmation, SkipsConfirmation bool
 	// RepeatTimeout, unless it is 0, bounds the time for which the call repeats the send of one write.
 	RepeatTimeout time.Duration
+	// RemainingTime is 0 for a call without a deadline.
+	RemainingTime time.Duration
 }
 
 // Cancel starts a call that keeps a write from ever applying. Its one result has no error if the write has failed.
@@ -78,6 +68,8 @@ type Poll struct {
 type Detach struct {
 	Call  CallID
 	Cause error
+	// AwaitsForcing says that the caller can still wait for the members. The call's deletions then end at a later Poll.
+	AwaitsForcing bool
 }
 
 // Collect takes the Results of a call that is done. CommitErr is that of a commit after the call's end.
@@ -156,12 +148,20 @@ type VersionRead struct {
 // ClockSuspended says that the monotonic clock has stood still, so every known version may be older than it shows.
 type ClockSuspended struct{}
 
-// DeletionForced says that the client is about to force a deletion of Key, which follows every open put of that key.
-type DeletionForced struct {
-	Key string
-	// OperationID is that of both forms of the deletion, and Version that of the forced one.
-	OperationID protocol.OperationID
-	Version     uint64
+// PollForcing asks which deletions need a round at the members. The effects have Rounds, and IsDone or perhaps WakeAt.
+type PollForcing struct {
+	// IsResendPaused leaves out the deletions of keys for which no call waits.
+	IsResendPaused bool
+}
+
+// ForceAnswered ends the ForceRound of Deletion.
+type ForceAnswered struct {
+	Deletion protocol.OperationID
+	// Responses are verified, and from distinct members of a group whose quorum is Quorum.
+	Responses []protocol.ForceResponse
+	Quorum    int
+	// VersionSkip is a new result of protocol.SelectForcedVersion for version 0.
+	VersionSkip uint64
 }
 
 // OperationsConfirmed says that every operation up to that number is confirmed.

@@ -84,6 +84,9 @@ func (o *Outbox) recordSkippedVersions(queue *keyQueue, holder *protocol.Write) 
 	}
 	deletion, versions := o.findOwnWrite(holder, true), []uint64{holder.ReplacedVersion + 1}
 	for _, own := range queue.listUnresolved() {
+		if holder.HoldsVersion(own.ForcedCopy.GetVersion()) {
+			versions = append(versions, own.ForcedCopy.Version)
+		}
 		if holder.HoldsVersion(own.Write.Version) {
 			if versions = append(versions, own.Write.Version); deletion != nil && own.Sequence < deletion.Sequence && !own.IsStopped && !own.Write.Tombstone {
 				o.stopWrite(own, newConflictError(queue.key, own.Write.Version))
@@ -166,6 +169,9 @@ func (o *Outbox) followWrite(queue *keyQueue, own *write, version uint64, isConf
 // recordMissingVersion takes the fact that an unknown write holds version. That may be any write which was sent with it.
 func (o *Outbox) recordMissingVersion(queue *keyQueue, version uint64, includesPending bool) {
 	for _, own := range queue.listUnresolved() {
+		if own.ForcedCopy.GetVersion() == version {
+			o.abandonCopy(own, fmt.Errorf("no node retains the entry of key %q version %d", queue.key, version))
+		}
 		mayHold := own.ChainedVersions.contains(version) || (!own.IsQueued && (own.Write.Version == version || o.mayHaveMovedDown(own, version)))
 		if mayHold && (includesPending || own.IsStopped) {
 			own.IsQueued, own.HasMissingHolder, own.ChainedVersions = true, true, VersionRange{}
@@ -183,9 +189,9 @@ func (o *Outbox) recordTakenVersion(queue *keyQueue, version uint64) {
 	for _, own := range queue.listUnresolved() {
 		if own.Write.Version == version && !own.IsQueued {
 			own.IsQueued, own.Problem = true, newConflictError(queue.key, version)
-			if own.task != nil && own.task.forcedVersion == version {
-				own.task.forcedVersion, own.HasForcedCopy = 0, false
-			}
+		}
+		if own.ForcedCopy.GetVersion() == version {
+			o.clearCopy(own)
 		}
 		switch {
 		case own.IsStopped || !own.ChainedVersions.isEmpty():

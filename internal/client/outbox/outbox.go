@@ -37,6 +37,20 @@ type Limits struct {
 	MaxRefusals int
 	// MinResendDelay and MaxResendDelay bound the backoff of one key.
 	MinResendDelay, MaxResendDelay time.Duration
+
+	// ForceDelay is how long the provider may take to confirm a deletion. A call's timeout shortens it to half of that, but not below MinForceDelay.
+	ForceDelay, MinForceDelay time.Duration
+	// MaxForcingSlots bounds the deletions that are on their way to the members at once, besides revocations of publishers.
+	// The others sign no copy meanwhile, so after a short stall they end with their ordinary signature.
+	MaxForcingSlots int
+	// MaxFinalRounds bounds the rounds for which a call waits after the provider has failed: queries and offers, for two configurations.
+	MaxFinalRounds int
+	// AcknowledgedPollInterval separates the rounds in which a running deletion checks whether later writes have made its copy invalid.
+	AcknowledgedPollInterval time.Duration
+	// MaxForcingDelay bounds the backoff between the rounds of a deletion without a caller.
+	MaxForcingDelay time.Duration
+	// MaxOfferAge bounds the age of the answer on which such a deletion offers its copy.
+	MaxOfferAge time.Duration
 }
 
 // DefaultLimits returns the limits of the SDK.
@@ -45,6 +59,8 @@ func DefaultLimits() Limits {
 		MaxBytes: 1 << 30, MaxFinishedWrites: 256, MaxArchivedWrites: 4096, MaxKnownVersions: 1 << 16, VersionLifetime: 10 * time.Minute,
 		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MaxSearchedVersions: 17, MinSplitBytes: 256 << 10,
 		MaxChainWrites: 256, MaxChainRequests: 6, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
+		ForceDelay: 3 * time.Second, MinForceDelay: time.Second, MaxForcingSlots: 16, MaxFinalRounds: 6, AcknowledgedPollInterval: time.Second,
+		MaxForcingDelay: 4 * time.Second, MaxOfferAge: 2 * time.Second,
 	}
 }
 
@@ -73,6 +89,8 @@ type Config struct {
 	GetSignError func() error
 	// HasStore makes Effects list the changes to store. Without it, the outbox keeps every value in memory.
 	HasStore bool
+	// ForcesDeletions says that the driver answers Effects.WakesForcing.
+	ForcesDeletions bool
 }
 
 // SetSigningKey sets the fields that depend on key. log is any log of the directory.
@@ -100,6 +118,11 @@ type Outbox struct {
 	sentCount uint64
 	// suspendedAt is the time of the latest ClockSuspended.
 	suspendedAt time.Duration
+	// forcings is in order of creation, and may have removed ones. rounds has those with a running round.
+	forcings []*forcing
+	rounds   map[protocol.OperationID]*forcing
+	// forcingWakeAt is 0, or the time by which the driver sends the next PollForcing.
+	forcingWakeAt time.Duration
 
 	// unsettled and effects belong to the current event.
 	unsettled []*keyQueue
@@ -112,6 +135,7 @@ func New(config Config) *Outbox {
 	return &Outbox{
 		config: config, table: table{writesByID: map[protocol.OperationID]*write{}},
 		calls: map[CallID]*call{Background: {}}, queues: map[string]*keyQueue{}, versions: cache, registrations: cache,
+		rounds: map[protocol.OperationID]*forcing{},
 	}
 }
 

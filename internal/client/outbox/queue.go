@@ -20,6 +20,8 @@ type keyQueue struct {
 	pending, stopped []*write
 	// waiting follows pending, and is not signed yet.
 	waiting []*task
+	// forcings are those of the key's deletions, with or without a write, in order of creation.
+	forcings []*forcing
 	// retryingCalls have an open task of the key, and repeat a failed confirmation.
 	retryingCalls []CallID
 	// version is a lower bound of the key's version. isVersionRecent says that it is probably the current one.
@@ -113,9 +115,9 @@ func (q *keyQueue) needsResend() bool {
 	return len(q.pending) > 0 && q.pending[0].task == nil && q.pending[0].sender == nil && !q.isBusy
 }
 
-// needsSearch reports whether only the holders of its CopyVersions keep a stopped write from its outcome.
+// needsSearch reports whether only the holders of its CopyVersions, or its forced copy, keep a stopped write from its outcome.
 func (q *keyQueue) needsSearch() bool {
-	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() })
+	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() || stopped.ForcedCopy != nil })
 }
 
 // stopWrite ends the sending of a pending write for good.
@@ -150,37 +152,52 @@ func (o *Outbox) settleQueue(queue *keyQueue) {
 	for _, stopped := range slices.Clone(queue.stopped) {
 		o.settleStopped(queue, stopped)
 	}
+	o.settleForcings(queue)
+	for _, stopped := range queue.stopped {
+		if stopped.task != nil && queue.awaitsCopy() {
+			o.wakeCall(stopped.task.call.id)
+		}
+	}
 	if index := slices.IndexFunc(queue.pending, func(pending *write) bool { return pending.task != nil }); index >= 0 {
 		o.wakeCall(queue.pending[index].task.call.id)
 	}
 	if next := o.findChainStart(queue); next != nil && next.task != nil {
 		o.wakeCall(next.task.call.id)
 	}
-	if len(queue.waiting) > 0 && o.isNext(queue.waiting[0]) {
+	if len(queue.waiting) > 0 && (o.isNext(queue.waiting[0]) || queue.waiting[0].isBehindCopy()) {
 		o.wakeCall(queue.waiting[0].call.id)
 	}
 	if queue.needsResend() || queue.needsSearch() {
 		o.wakeCall(Background)
 	}
-	if len(queue.pending)+len(queue.stopped)+len(queue.waiting) == 0 && !queue.isBusy {
+	if len(queue.pending)+len(queue.stopped)+len(queue.waiting)+len(queue.forcings) == 0 && !queue.isBusy {
 		delete(o.queues, queue.key)
 	}
 }
 
 // assignVersions gives each queued write the version after its known one and the previous pending write's.
-// A higher one would let a server keep the write and apply it later. A conditional write whose version would change is stopped instead.
+// A higher one would let a server keep the write and apply it later. A write that must keep its version is stopped instead.
 func (o *Outbox) assignVersions(queue *keyQueue) {
 	for index, previousVersion := 0, uint64(0); index < len(queue.pending); {
 		next := queue.pending[index]
-		if version := max(previousVersion, next.KnownVersion) + 1; next.IsQueued && version != next.Write.Version {
+		// Below the limit of its forced copy, or above that copy, a deletion could apply twice.
+		version := max(previousVersion+1, next.KnownVersion+1, o.getLimit(next))
+		if forced := next.ForcedCopy; forced != nil && next.IsQueued && forced.Version < version {
+			if version = forced.Version; next.Write.Version == version { // It counts as sent, so only the holder of that version lets it pass.
+				next.IsQueued = false
+				o.markDirty(next)
+			}
+		}
+		if next.IsQueued && version != next.Write.Version {
 			if !next.IsUnconditional && next.Write.Version != 0 {
 				o.stopWrite(next, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, next.Write.Version-1))
 				continue
 			}
-			// Above its forced copy, a deletion could apply twice. It counts as sent with that version, so only the holder of that lets it pass.
-			if t := next.task; t != nil && 0 < t.forcedVersion && t.forcedVersion <= version {
-				version, next.IsQueued = t.forcedVersion, false
+			if next.PrecedesForcedCopy && next.Write.Version != 0 {
+				o.stopWrite(next, fmt.Errorf("%w: key %q version %d needs another version, but a later deletion of it is forced", clienterror.ErrConflict, queue.key, next.Write.Version))
+				continue
 			}
+			next.IsQueued = !next.IsUnconditional || version != next.ForcedCopy.GetVersion()
 			next.Write.Version, next.Write.Signature, next.IsConfirmed, next.PreviousReceipt = version, protocol.Signature{}, false, Receipt{}
 			o.signIfPossible(next)
 			o.setState(next, Pending, nil)
@@ -193,6 +210,8 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 	wasListed, hasCaller := stopped.State == Withdrawn, stopped.task != nil
 	switch isDecided := !stopped.mayApply() && stopped.CopyVersions.isEmpty(); {
+	case stopped.ForcedCopy != nil:
+		return
 	case isDecided && (stopped.HasMissingHolder || stopped.HasForcedCopy):
 		o.setState(stopped, Superseded, stopped.Problem)
 		o.detachWrite(stopped, stopped.Problem)
@@ -201,7 +220,9 @@ func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 	case !wasListed && (stopped.mayApply() || errors.Is(stopped.Problem, ErrWithdrawn)):
 		stopped.IsDetached = true
 		o.setState(stopped, Withdrawn, stopped.Problem)
-		o.abortSend(stopped)
+		if o.abortSend(stopped); stopped.HasForcedCopy {
+			o.detachWrite(stopped, stopped.Problem)
+		}
 	default:
 		return
 	}
@@ -220,7 +241,7 @@ func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pending.Write.Signer }
 
 func (o *Outbox) signIfPossible(pending *write) {
-	if !pending.isSigned() && o.canSign(pending) {
+	if !pending.isSigned() && o.canSign(pending) && !pending.hasUnlimitedCopy() {
 		pending.Write.Predecessor, pending.Write.ChainDepth = protocol.Hash{}, 0
 		pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
 		o.config.Sign(&pending.Write)

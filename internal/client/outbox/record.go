@@ -106,8 +106,12 @@ type Record struct {
 	ChainedVersions VersionRange `sample:"-"`
 	// HasMissingHolder says that no node retains the entry of a version that the write may hold.
 	HasMissingHolder bool `sample:"-"`
-	// HasForcedCopy says that the aggregators may enforce the deletion, so it can apply although its own signature cannot.
+	// HasForcedCopy says that a copy other than ForcedCopy may have applied or may still apply: one of an earlier release, or one without a provable outcome.
 	HasForcedCopy bool `sample:"-"`
+	// ForcedCopy is nil, or the latest signature of the deletion for the members. Its earlier ones have the same version and no higher limit. It is never modified.
+	ForcedCopy *protocol.Write `sample:"-"`
+	// PrecedesForcedCopy says that a later deletion of the key has had a copy, so the write gets no other version and no new copy.
+	PrecedesForcedCopy bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -126,10 +130,10 @@ func (r *Record) Code(c *wire.Codec) {
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
 	hasKnownVersion, hasPreviousReceipt, hasCopyVersions := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}, !r.CopyVersions.isEmpty()
-	hasChainedVersions := !r.ChainedVersions.isEmpty()
+	hasChainedVersions, hasCopy := !r.ChainedVersions.isEmpty(), r.ForcedCopy != nil
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
-		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
@@ -162,6 +166,11 @@ func (r *Record) codeState(c *wire.Codec) {
 	if hasChainedVersions {
 		r.ChainedVersions.Code(c)
 	}
+	if hasCopy {
+		if wire.Required(c, &r.ForcedCopy); !r.ForcedCopy.IsForced || r.ForcedCopy.Key != r.Write.Key || r.ForcedCopy.OperationID != r.Write.OperationID {
+			c.Failf("write of key %q has a copy that is no forced deletion with its key and operation ID", r.Write.Key)
+		}
+	}
 }
 
 func (r *Record) getCost() int64 {
@@ -189,6 +198,8 @@ type write struct {
 	value []byte
 	// task is not nil while a call waits for the write.
 	task *task
+	// forcing is nil unless the write is a deletion that the client may force.
+	forcing *forcing
 	// isRefused says that Problem is a refusal that no inspection has examined yet.
 	isRefused bool
 	// sender is the call whose running request has the write, or nil.
@@ -208,7 +219,7 @@ func (w *write) isActive() bool { return w.State == Pending && !w.IsStopped }
 
 // canRetry reports whether the write may replace any record, because its caller still waits and has set no condition.
 func (w *write) canRetry() bool {
-	return w.task != nil && !w.task.IsConditional && !w.task.precedesForcedDeletion && !w.HasMissingHolder
+	return w.task != nil && !w.task.IsConditional && !w.PrecedesForcedCopy && !w.HasMissingHolder
 }
 
 // getVisibleStatus returns what the application may see: nil before the write is stored, and no finished state before that is stored.

@@ -40,7 +40,10 @@ func (e Poll) apply(o *Outbox) {
 		o.advanceTask(t, e.RemainingTime)
 	}
 	o.settleQueues()
-	switch tasks := c.listOpenTasks(); {
+	tasks := c.listOpenTasks()
+	isOpen := len(tasks) > 0
+	switch tasks = slices.DeleteFunc(tasks, func(t *task) bool { return t.deferredCause != nil }); {
+	case isOpen && len(tasks) == 0:
 	case len(tasks) == 0 && c.cancellation.isRunning():
 		o.pollCancellation(c)
 	case len(tasks) == 0:
@@ -165,6 +168,12 @@ func (o *Outbox) serveQueues(c *call, queues []*keyQueue) bool {
 	var inspected, sendable []*keyQueue
 	for _, queue := range queues {
 		first := queue.getFirstPending()
+		if queue.awaitsCopy() {
+			if !queue.isBusy && queue.retryAt <= o.now && (first == nil || !first.isAwaitedByAnother(c)) {
+				inspected = append(inspected, queue)
+			}
+			continue
+		}
 		if next := o.findChainStart(queue); next != nil && !next.isAwaitedByAnother(c) {
 			sendable = append(sendable, queue)
 		}
@@ -207,6 +216,9 @@ func (o *Outbox) startInspection(c *call, queues []*keyQueue, examinesRefusals b
 			}
 			for versions := own.ChainedVersions; !versions.isEmpty(); versions.removeUpTo(versions.First) {
 				search.Versions = append(search.Versions, versions.First)
+			}
+			if own.ForcedCopy != nil {
+				search.Versions = append(search.Versions, own.ForcedCopy.Version)
 			}
 			if own.PreviousReceipt != (Receipt{}) {
 				search.PreviousWrites = append(search.PreviousWrites, own.Record)

@@ -157,7 +157,12 @@ func (e ReadFinished) apply(o *Outbox) {
 		o.recordInspection(queue, &found, slices.Contains(read.busyQueues, queue))
 	}
 	if read.Kind == Inspect && len(read.busyQueues) == 0 {
-		if o.searchBackoff = (backoff{}); c.cancellation != nil {
+		if slices.ContainsFunc(read.Searches, func(search Search) bool { return o.queues[search.Key].findUnresolvedCopy() != nil }) {
+			o.postponeRetry(&o.searchBackoff)
+		} else {
+			o.searchBackoff = backoff{}
+		}
+		if c.cancellation != nil {
 			o.continueCancellation(c, records[read.Searches[0].Key])
 		}
 	}
@@ -183,8 +188,8 @@ func (i *inspection) hasLaterRegistration(own *write) bool {
 }
 
 func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRefusal bool) {
-	first := queue.getFirstPending()
-	if examinesRefusal = examinesRefusal && first != nil && first.isRefused; examinesRefusal {
+	first, awaitsCopy := queue.getFirstPending(), examinesRefusal && queue.awaitsCopy()
+	if examinesRefusal = examinesRefusal && !awaitsCopy && first != nil && first.isRefused; examinesRefusal {
 		if !first.isSigned() {
 			queue.permanentRefusalCount = o.config.MaxRefusals
 		} else if o.isForEarlierLog(first) { // No replica accepts it, so it is not sent.
@@ -199,6 +204,7 @@ func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRe
 		if found.record.GetVersion() < own.ChainedVersions.First && (found.hasLaterRegistration(own) || o.isForEarlierLog(own)) {
 			o.clearChainedVersions(own)
 		}
+		o.examineCopy(own, found)
 	}
 	if examinesRefusal && first.isRefused {
 		o.examineRefusal(queue, first, found)
@@ -211,6 +217,10 @@ func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRe
 			stopped.CopyVersions = VersionRange{}
 		}
 		stopped.IsQueued = stopped.IsQueued || found.isRevoked(stopped)
+		o.examineCopy(stopped, found)
+	}
+	if awaitsCopy && queue.awaitsCopy() {
+		o.postponeRetry(&queue.backoff)
 	}
 }
 
@@ -228,7 +238,7 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 	case found.isRevoked(refused):
 		refused.IsQueued = true
 		o.stopWrite(refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
-	case o.isForEarlierLog(refused) && keyVersion+1 == signed.Version:
+	case o.isForEarlierLog(refused) && keyVersion == signed.GetPreviousVersion() && (!signed.IsForced || !refused.PrecedesForcedCopy):
 		o.rebindWrite(queue, refused, found.record)
 	case o.isForEarlierLog(refused) && refused.canRetry(): // The migration has lost the known version, and the caller cannot wait for its return.
 		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)
@@ -260,9 +270,10 @@ func (o *Outbox) isRefusedAsOwner(refused *write) bool {
 	return refused.Write.RegistrationVersion == 0 && o.canWithdraw(refused, protocol.CodeForbidden)
 }
 
-// canWithdraw reports whether the refusal of refused has code, and may withdraw it. A deletion without a call is forced only as long as it is not withdrawn.
+// canWithdraw reports whether the refusal of refused has code, and may withdraw it. A deletion is forced only as long as it is not withdrawn.
 func (o *Outbox) canWithdraw(refused *write, code protocol.ErrorCode) bool {
 	awaitsEnforcement := refused.task == nil && refused.Write.Tombstone && refused.IsUnconditional && !refused.IsReplacement && o.canSign(refused)
+	awaitsEnforcement = awaitsEnforcement || (o.needsForcing(refused) && o.canSign(refused) && refused.Write.Binding.HasFormat2())
 	return protocol.HasCode(refused.Problem, code) && !awaitsEnforcement
 }
 
@@ -270,7 +281,7 @@ func (o *Outbox) canWithdraw(refused *write, code protocol.ErrorCode) bool {
 // may then take a lower version: it still replaces only a version that its caller knew, and the key ends as if all had applied.
 func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) (isReleased bool) {
 	for _, later := range queue.pending {
-		if later.Write.Tombstone && !later.IsReplacement && o.canSign(later) {
+		if later.Write.Tombstone && !later.IsReplacement && o.canSign(later) && (later.IsUnconditional || later.ForcedCopy == nil) {
 			later.IsUnconditional, isReleased = true, true
 			o.markDirty(later)
 		}

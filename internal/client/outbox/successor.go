@@ -49,6 +49,12 @@ func (e LogReplaced) apply(o *Outbox) {
 		}
 	}
 	o.config.Log = e.Log
+	for _, f := range o.forcings {
+		f.isAcknowledged, f.isIdle, f.mayOffer, f.claimedVersion = false, false, false, 0
+	}
+	for _, own := range o.writes {
+		o.trackDeletion(own)
+	}
 	o.removeSaved(func(*write) bool { return true }, true) // No node may prove their receipts any more.
 }
 

@@ -33,6 +33,8 @@ type table struct {
 type stateChange struct {
 	write  *write
 	status Status
+	// hasCopy says that the change is only a new forced copy, which is not reported.
+	hasCopy bool
 }
 
 func (e Load) apply(o *Outbox) {
@@ -58,6 +60,7 @@ func (e Load) apply(o *Outbox) {
 		if queue.insertWrite(loaded); loaded.task != nil && !loaded.isActive() {
 			o.completeSharedWrite(loaded)
 		}
+		o.trackDeletion(loaded)
 	}
 }
 
@@ -78,6 +81,9 @@ func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVers
 			versions.Last = wire.MaxUint
 		}
 	}
+	if o.needsForcing(loaded) && loaded.IsUnconditional && loaded.Write.Binding.HasFormat2() { // The original may have forced it since.
+		versions.Last = wire.MaxUint
+	}
 	if stored := loaded.CopyVersions; !stored.isEmpty() {
 		versions = VersionRange{min(versions.First, stored.First), max(versions.Last, stored.Last)}
 	}
@@ -93,6 +99,7 @@ func (o *Outbox) completeSharedWrite(decided *write) {
 		o.completeWrite(decided, ErrWithdrawn)
 	case decided.State == Saved, decided.State == Receipted && (decided.IsConfirmed || !decided.task.call.requiresConfirmation):
 		o.completeWrite(decided, nil)
+	case decided.State == Pending && decided.ForcedCopy != nil: // The copy can still give it a receipt.
 	case decided.sender == nil:
 		o.detachWrite(decided, clienterror.ErrUnconfirmed)
 	}
@@ -190,7 +197,7 @@ func (o *Outbox) checkCapacity(cost int64) error {
 func (o *Outbox) setState(changed *write, state State, problem error) {
 	changed.State, changed.Problem, changed.isRefused = state, problem, false
 	o.markDirty(changed)
-	o.unstored = append(o.unstored, stateChange{changed, changed.Status})
+	o.unstored = append(o.unstored, stateChange{write: changed, status: changed.Status})
 }
 
 func (o *Outbox) markDirty(changed *write) {
@@ -232,6 +239,9 @@ func (e Committed) apply(o *Outbox) {
 		if change.write != nil {
 			change.write.storedState, o.effects.Reports = change.status.State, append(o.effects.Reports, change.status)
 		}
+	}
+	if slices.ContainsFunc(o.unstored[:count], func(change stateChange) bool { return change.hasCopy }) {
+		o.forcingWakeAt, o.effects.WakesForcing = o.now, true
 	}
 	o.unstored, o.storedCount = slices.Delete(o.unstored, 0, count), e.ChangeCount
 }

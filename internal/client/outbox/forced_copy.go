@@ -1,0 +1,303 @@
+package outbox
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+// A forced copy is one more signature of a deletion. Rules 10 to 14 of the package's documentation govern it.
+
+// memberAnswer is a quorum of responses to a round.
+type memberAnswer struct {
+	ForceAnswered
+	round *ForceRound
+}
+
+// selectClaim returns the (f+1)th largest claim, which lies between two honest ones.
+func (a *memberAnswer) selectClaim(getClaim func(*protocol.ForceResponse) uint64) uint64 {
+	claims := make([]uint64, len(a.Responses))
+	for index := range claims {
+		claims[index] = getClaim(&a.Responses[index])
+	}
+	slices.Sort(claims)
+	return claims[len(claims)-1-a.Quorum/2]
+}
+
+func (a *memberAnswer) selectKeyState() protocol.KeyState {
+	return protocol.KeyState{
+		Version:             a.selectClaim(func(r *protocol.ForceResponse) uint64 { return r.Version }),
+		RegistrationVersion: a.selectClaim(func(r *protocol.ForceResponse) uint64 { return r.RegistrationVersion }),
+		WriteNonce:          a.selectClaim(func(r *protocol.ForceResponse) uint64 { return r.WriteNonce }),
+		IsTombstone:         countResponses(a.Responses, func(r *protocol.ForceResponse) bool { return r.IsTombstone }) >= a.Quorum,
+	}
+}
+
+// showsEarlierWrite reports whether the record of version is the client's own earlier write, about which the round has asked.
+func (a *memberAnswer) showsEarlierWrite(version uint64) bool {
+	return a.round.OperationID != a.round.Deletion && a.round.Version == version &&
+		countResponses(a.Responses, func(r *protocol.ForceResponse) bool { return r.HasOperation && r.Version == version }) > a.Quorum/2
+}
+
+// hasUnlimitedCopy reports whether the write must have no ordinary signature, because its copy would apply above that.
+func (r *Record) hasUnlimitedCopy() bool {
+	return r.ForcedCopy != nil && r.ForcedCopy.MaxChainStart == 0
+}
+
+// getLimit returns the MaxChainStart of the copy of own, or 0 if it has none for the log of its ordinary signature.
+func (o *Outbox) getLimit(own *write) uint64 {
+	if own.ForcedCopy == nil || (own.ForcedCopy.Binding.Nonce != o.config.Log.Binding.Nonce && o.HasFormat2()) {
+		return 0
+	}
+	return own.ForcedCopy.MaxChainStart
+}
+
+// findHeldVersion returns the lowest version from minVersion on that an ordinary signature of the write may hold, in any log, or 0.
+func (r *Record) findHeldVersion(minVersion uint64) (lowest uint64) {
+	sent := VersionRange{}
+	if !r.IsQueued {
+		sent.add(r.Write.Version)
+	}
+	for _, versions := range []VersionRange{sent, r.ChainedVersions, r.CopyVersions} {
+		if first := max(versions.First, minVersion); !versions.isEmpty() && first <= versions.Last && (lowest == 0 || first < lowest) {
+			lowest = first
+		}
+	}
+	return lowest
+}
+
+// recordMemberAnswer decides whether the deletion of f has a copy to offer, and signs it if it is new.
+func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
+	state, previous := answer.selectKeyState(), f.getCopy()
+	isOffered := previous != nil && answer.round.Copy != nil && *answer.round.Copy == *previous
+	if f.claimedVersion = state.Version; isOffered && answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
+		f.isAcknowledged = true
+	}
+	switch {
+	case previous != nil && state.Version >= previous.Version: // Only a confirmed read can tell whether the copy holds that version.
+		f.isIdle, f.queue.retryAt, o.searchBackoff.retryAt = true, 0, 0
+		return
+	case isOffered && !o.canSign(f.write) && isSignerExcluded(previous, &state, answer):
+		o.abandonCopy(f.write, fmt.Errorf("%w: the aggregators refuse the deletion of key %q, because its signer is not the owner's current key", ErrWithdrawn, previous.Key))
+		return
+	}
+	next := o.planCopy(f, &state, answer)
+	if f.isIdle = next == nil; f.isIdle {
+		return
+	}
+	if previous != nil {
+		next.Signature = previous.Signature
+	}
+	if previous != nil && *next == *previous {
+		f.mayOffer = !f.isAcknowledged
+	} else if !isOffered || !answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
+		if o.config.Sign(next); next.Signature != (protocol.Signature{}) {
+			o.recordCopy(f, next, state.Version)
+		}
+	}
+}
+
+// isSignerExcluded reports whether a quorum has refused the owner's copy in a state that it could replace.
+func isSignerExcluded(offered *protocol.Write, state *protocol.KeyState, answer *memberAnswer) bool {
+	return offered.RegistrationVersion == 0 && countResponses(answer.Responses, func(r *protocol.ForceResponse) bool {
+		return !r.IsAcknowledged && r.Version == state.Version && r.WriteNonce == offered.Binding.Nonce
+	}) >= answer.Quorum && state.Version > 0 && (offered.MaxChainStart == 0 || state.Version <= offered.MaxChainStart)
+}
+
+// planCopy returns the copy that the deletion of f should have in state, without a signature, or nil if it must offer none.
+func (o *Outbox) planCopy(f *forcing, state *protocol.KeyState, answer *memberAnswer) *protocol.Write {
+	own, caller, previous := f.write, f.getCaller(), f.getCopy()
+	binding := protocol.Binding{Nonce: state.WriteNonce, OriginGeneration: o.config.Log.Binding.OriginGeneration}
+	isSameLog := previous != nil && previous.Binding.Nonce == binding.Nonce
+	// Only a caller that still waits, and has not deleted the key again, lets the deletion replace any record.
+	isRunning := caller != nil && (own == nil || (own.isActive() && !own.PrecedesForcedCopy))
+	switch {
+	case state.Version == 0 || !binding.HasFormat2() || (previous == nil && (state.IsTombstone || o.followsAnotherDeletion(f))):
+		return nil
+	case own != nil && own.State == Receipted && state.Version >= own.Write.Version:
+		return nil
+	case !isRunning && !mayReplaceAfterCall(f, state, answer):
+		return nil
+	case own != nil && (own.PrecedesForcedCopy || !o.canSign(own) || (isSameLog && !own.IsUnconditional && state.Version+1 != previous.Version)):
+		if isSameLog {
+			return new(*previous)
+		}
+		return nil
+	}
+	next := &protocol.Write{Key: f.queue.key, Tombstone: true, IsForced: true, OperationID: f.operationID, Signer: o.config.Signer, Binding: binding}
+	if isSameLog {
+		next.Version, next.Binding, next.RegistrationVersion = previous.Version, previous.Binding, previous.RegistrationVersion
+	} else if own != nil {
+		next.Version, next.RegistrationVersion = previous.GetVersion(), own.Write.RegistrationVersion
+	}
+	if o.config.IsOwner {
+		next.RegistrationVersion = 0
+	} else if isRunning {
+		if next.RegistrationVersion = max(next.RegistrationVersion, state.RegistrationVersion); next.RegistrationVersion == 0 {
+			return nil
+		}
+	}
+	if expected, isConditional := f.getExpectedVersion(); isConditional {
+		// This copy skips no version, so it replaces only the expected one.
+		if state.Version != expected || f.queue.version > expected || (own == nil && (len(f.queue.pending) > 0 || f.queue.waiting[0] != caller)) {
+			return nil
+		}
+		next.Version, next.MaxChainStart = expected+1, expected+1
+		return next
+	}
+	if next.Version == 0 {
+		next.Version = f.selectVersion(state.Version, answer.VersionSkip)
+	}
+	if own != nil && !(isSameLog && own.hasUnlimitedCopy()) {
+		if isSameLog {
+			next.MaxChainStart = previous.MaxChainStart
+		}
+		next.MaxChainStart = min(raiseLimit(own, next.MaxChainStart, isRunning, state.Version, answer), next.Version-1)
+	}
+	return next
+}
+
+// getExpectedVersion returns the only version that a conditional deletion may replace.
+func (f *forcing) getExpectedVersion() (version uint64, isConditional bool) {
+	if f.write == nil {
+		return f.task.ExpectedVersion, f.task.IsConditional
+	}
+	return f.write.Write.GetPreviousVersion(), !f.write.IsUnconditional
+}
+
+// mayReplaceAfterCall reports whether the record in state is none that another client may have written after the deletion's call.
+func mayReplaceAfterCall(f *forcing, state *protocol.KeyState, answer *memberAnswer) bool {
+	own, knownVersion := f.write, f.write.KnownVersion
+	if previous := own.ForcedCopy; previous != nil && previous.Binding.Nonce == state.WriteNonce {
+		// Only its application ends an unlimited copy. That does no harm to a tombstone, or to a record that a later call is waiting to replace.
+		if own.hasUnlimitedCopy() && (state.IsTombstone || f.hasLaterOverwrite()) {
+			return true
+		}
+		knownVersion = max(knownVersion+1, previous.MaxChainStart) - 1
+	} else if own.Write.Binding.Nonce != state.WriteNonce { // A successor may have given a known version to another write.
+		return false
+	}
+	return state.Version <= knownVersion || answer.showsEarlierWrite(state.Version)
+}
+
+// hasLaterOverwrite reports whether the caller of a later unconditional write of the key waits.
+func (f *forcing) hasLaterOverwrite() bool {
+	return slices.ContainsFunc(f.queue.waiting, func(t *task) bool { return !t.IsConditional }) ||
+		slices.ContainsFunc(f.queue.pending, func(later *write) bool { return later.Sequence > f.write.Sequence && later.canRetry() })
+}
+
+// selectVersion returns the version of a first copy. It is above those of the earlier copies, so none of them applies after it.
+func (f *forcing) selectVersion(claimedVersion, skip uint64) uint64 {
+	version := max(claimedVersion, f.queue.version) + skip
+	for _, other := range f.queue.forcings {
+		version = max(version, other.getCopy().GetVersion()+1)
+	}
+	return min(version, claimedVersion+protocol.MaxForcedSkip, wire.MaxUint)
+}
+
+// raiseLimit returns the highest MaxChainStart, from limit on, below which no ordinary signature of own has applied.
+func raiseLimit(own *write, limit uint64, isRunning bool, claimedVersion uint64, answer *memberAnswer) uint64 {
+	passedVersion, heldVersion := own.KnownVersion, own.findHeldVersion(limit)
+	if isRunning {
+		round := answer.round
+		otherVersion := answer.selectClaim(func(r *protocol.ForceResponse) uint64 {
+			if r.HasOperation {
+				return 0
+			}
+			return r.Version
+		})
+		if passedVersion = max(passedVersion, claimedVersion); round.OperationID == round.Deletion && round.Version == heldVersion && heldVersion > 0 && otherVersion >= heldVersion {
+			heldVersion = own.findHeldVersion(heldVersion + 1)
+		}
+	} else if answer.showsEarlierWrite(claimedVersion) {
+		passedVersion = max(passedVersion, claimedVersion)
+	}
+	if heldVersion > 0 {
+		passedVersion = min(passedVersion, heldVersion-1)
+	}
+	return max(limit, passedVersion+1)
+}
+
+// recordCopy stores signed with the entry of f, which it creates if the deletion has no version yet. The same commit ends the retries of the key's earlier writes.
+func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion uint64) {
+	queue, isFirst := f.queue, f.getCopy() == nil
+	if t := f.task; f.write == nil {
+		if err := o.checkCapacity(t.getCost()); err != nil {
+			o.failTask(t, err)
+			return
+		}
+		for queue.waiting[0] != t {
+			o.failTask(queue.waiting[0], fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", queue.key, clienterror.ErrUnavailable))
+		}
+		o.createWrite(t)
+		f.write.Write.RegistrationVersion = signed.RegistrationVersion
+		o.reopenWrite(f.write, max(queue.version, claimedVersion), signed.Binding)
+	}
+	if f.write.ForcedCopy = signed; f.write.hasUnlimitedCopy() {
+		f.write.Write.RegistrationVersion = signed.RegistrationVersion
+	}
+	for index := 0; isFirst && o.writes[index] != f.write; index++ {
+		if earlier := o.writes[index]; earlier.Write.Key == queue.key && !earlier.PrecedesForcedCopy && (earlier.State == Pending || earlier.State == Receipted || earlier.State == Dropped) {
+			earlier.PrecedesForcedCopy = true
+			o.markDirty(earlier)
+		}
+	}
+	o.markDirty(f.write)
+	o.unstored = append(o.unstored, stateChange{hasCopy: true})
+	f.commitCount, f.mayOffer, f.isAcknowledged = o.CountChanges(), true, false
+}
+
+// findUnresolvedCopy returns the earliest unresolved write of the queue that has a copy, or nil.
+func (q *keyQueue) findUnresolvedCopy() (found *write) {
+	for _, f := range q.forcings {
+		if f.getCopy() != nil && f.write.State == Pending && !f.write.isRemoved && (found == nil || f.write.Sequence < found.Sequence) {
+			found = f.write
+		}
+	}
+	return found
+}
+
+// awaitsCopy reports whether only an inspection can advance the queue, because a copy could replace its first pending write.
+func (q *keyQueue) awaitsCopy() bool {
+	first, forced := q.getFirstPending(), q.findUnresolvedCopy()
+	return forced != nil && (first == nil || forced.Sequence < first.Sequence || first.hasUnlimitedCopy())
+}
+
+// clearCopy takes the fact that the copy of own has not applied, and cannot apply.
+func (o *Outbox) clearCopy(own *write) {
+	if own.ForcedCopy = nil; own.forcing != nil {
+		own.forcing.isAcknowledged, own.forcing.mayOffer = false, false
+	}
+	o.markDirty(own)
+}
+
+// abandonCopy stops own, whose copy can replace no later write of the client, but has no provable outcome.
+func (o *Outbox) abandonCopy(own *write, problem error) {
+	o.clearCopy(own)
+	if own.HasForcedCopy = true; !own.IsStopped {
+		o.stopWrite(own, problem)
+	}
+}
+
+// examineCopy ends the copy of own if found shows that no later write needs to wait for it. A holder of its version has already ended it.
+func (o *Outbox) examineCopy(own *write, found *inspection) {
+	forced := own.ForcedCopy
+	if forced == nil || found.record.GetVersion() >= forced.Version {
+		return
+	}
+	isUnregistered := forced.RegistrationVersion > 0 && found.registrationVersion >= forced.RegistrationVersion && o.canSign(own) && !found.isRegistered
+	switch {
+	case isUnregistered && own.hasUnlimitedCopy():
+		if o.clearCopy(own); !own.IsStopped {
+			o.stopWrite(own, fmt.Errorf("%w: signing key %s is not registered as the publisher of key %q", clienterror.ErrUnauthorized, forced.Signer, forced.Key))
+		}
+	case isUnregistered, forced.RegistrationVersion > 0 && found.registrationVersion > forced.RegistrationVersion,
+		o.HasFormat2() && forced.Binding.Nonce != o.config.Log.Binding.Nonce:
+		o.clearCopy(own)
+	case own.IsStopped && !own.hasUnlimitedCopy() && found.record.GetVersion() >= forced.MaxChainStart:
+		o.abandonCopy(own, own.Problem)
+	}
+}
