@@ -39,22 +39,15 @@ var (
 	// call's deadline, or if neither the aggregators nor the validators answer. It wraps ErrUnavailable.
 	ErrUnconfirmed = clienterror.ErrUnconfirmed
 	// ErrDeletionPending reports that the aggregators refuse a read, because they hold a deletion of its key, or a revocation
-	// of its publisher, that the provider has not applied. It wraps ErrUnavailable.
-	ErrDeletionPending = fmt.Errorf("%w: a deletion of the key, or the revocation of its publisher, is pending", ErrUnavailable)
+	// of its publisher, that the provider has not applied. It also reports a write that was not made, because the client's
+	// own forced deletion could replace it. It wraps ErrUnavailable.
+	ErrDeletionPending = clienterror.ErrDeletionPending
 	// ErrDeletionForced reports a deletion that the provider has not confirmed, but that 2f+1 aggregators hold. It cannot be
 	// canceled. After 5 s they confirm nothing until the provider applies it. It wraps ErrUnknownOutcome.
-	ErrDeletionForced error = deletionForcedError{}
+	ErrDeletionForced = clienterror.ErrDeletionForced
 	// ErrNotCovered matches every [*NotCoveredError].
 	ErrNotCovered = errors.New("attestation is not covered")
 )
-
-type deletionForcedError struct{}
-
-func (deletionForcedError) Error() string {
-	return "the provider has not confirmed the deletion, so the aggregators enforce it: they confirm no read or write until it applies"
-}
-
-func (deletionForcedError) Unwrap() error { return ErrUnknownOutcome }
 
 // NotCoveredError reports that neither 2f+1 aggregators nor a final block hold an attestation, so the audit may miss its operations.
 type NotCoveredError struct {

@@ -19,13 +19,7 @@ type outboxDriver struct {
 	// calls has the running calls, which includes outbox.Background while a goroutine resends.
 	calls      map[outbox.CallID]*outboxCall
 	lastCallID outbox.CallID
-	// enforcers has those of the running deletions, by key.
-	enforcers map[string][]*enforcer
-	// unsignedDeletions has, by key, the enforcer of an ended call whose forced deletion is not in the outbox and may not have applied.
-	unsignedDeletions map[string]*enforcer
-	turns             turnQueues
-	// enforcerSlots has an element for each enforcer that counts against maxActiveEnforcers.
-	enforcerSlots chan struct{}
+	forcing    forcingDriver
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
 	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
@@ -52,15 +46,11 @@ func (c *Client) createOutbox() {
 	if c.outbox != nil {
 		return
 	}
-	config := outbox.Config{Limits: outbox.DefaultLimits(), Log: outbox.NewLog(c.log.Log), HasStore: c.journal != nil}
+	config := outbox.Config{Limits: outbox.DefaultLimits(), Log: outbox.NewLog(c.log.Log), HasStore: c.journal != nil, ForcesDeletions: true}
 	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
-	c.outbox = &outboxDriver{
-		Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, turns: turnQueues{}, uptimeOrigin: c.readUptimeOrigin(),
-		enforcers: map[string][]*enforcer{}, unsignedDeletions: map[string]*enforcer{},
-	}
-	c.outbox.enforcerSlots = make(chan struct{}, maxActiveEnforcers)
+	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin()}
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.
@@ -122,6 +112,9 @@ func (c *Client) handleOutboxEvent(event outbox.Event) outbox.Effects {
 		if o.calls[id].wake(); id == outbox.Background {
 			c.startResending()
 		}
+	}
+	if effects.WakesForcing {
+		c.scheduleForcing(0)
 	}
 	return effects
 }
@@ -262,9 +255,6 @@ func (c *Client) resumeWrites(records []outbox.Record) {
 		c.markOnlineKey()
 	}
 	c.handleOutboxEvent(outbox.Load{Records: records})
-	if !c.options.ManualResend {
-		c.enforceStoredDeletions()
-	}
 }
 
 // waitForCapacity keeps the writes of earlier sessions, which may be covered by now, from causing ErrOutboxFull. It takes the mutex.
@@ -298,7 +288,9 @@ func (c *Client) moveWrites(previous *auditedLog) {
 func (c *Client) stopWrites() {
 	if o := c.outbox; o != nil {
 		c.log.removeWriter(c)
-		o.wakeWatchers()
+		if o.wakeWatchers(); o.forcing.timer != nil {
+			o.forcing.timer.Stop()
+		}
 		for _, call := range o.calls {
 			call.wake()
 		}

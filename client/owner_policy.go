@@ -166,12 +166,12 @@ func (c *Client) markOnlineKey() {
 	c.isOnlineKey.Store(true)
 }
 
-// repeatAsOwner repeats the mutations that were not signed because the signing key is no publisher's, if it turns out to be an online key.
+// repeatAsOwner repeats the mutations that have failed because the signing key is no publisher's, if it turns out to be an online key.
 func (c *Client) repeatAsOwner(ctx context.Context, mutations []Mutation, results []WriteResult) {
 	var denied []Mutation
 	var indexes []int
 	for index, result := range results {
-		if result.State == "" && errors.Is(result.Err, ErrUnauthorized) {
+		if (result.State == "" || result.State == WriteFailed) && errors.Is(result.Err, ErrUnauthorized) {
 			denied, indexes = append(denied, mutations[index]), append(indexes, index)
 		}
 	}

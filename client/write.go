@@ -19,8 +19,8 @@ func (c *Client) Put(ctx context.Context, key string, value []byte) (WriteStatus
 	return c.writeOne(ctx, Mutation{Key: key, Value: value})
 }
 
-// Delete is Put for a tombstone. If the provider has not confirmed it after 3 s, the client
-// also gives it to the aggregators, which enforce it in a log of entry format 2; see ErrDeletionForced.
+// Delete is Put for a tombstone. If the provider has not confirmed it after 3 s, the client also gives it to
+// the aggregators, which enforce it in a log of entry format 2. That goes on while the deletion is pending; see ErrDeletionForced.
 func (c *Client) Delete(ctx context.Context, key string) (WriteStatus, error) {
 	return c.writeOne(ctx, Mutation{Key: key, Delete: true})
 }
@@ -60,7 +60,7 @@ func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []Wri
 	}
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
-		submitted, cause := c.submitAndEnforce(ctx, valid[:count])
+		submitted, cause := c.submitMutations(ctx, valid[:count])
 		for position := range submitted {
 			results[indexes[position]] = WriteResult{WriteStatus: newWriteStatus(&submitted[position].Status), Err: submitted[position].Err}
 		}
@@ -88,8 +88,7 @@ func generateOperationID() protocol.OperationID {
 }
 
 // submitMutations runs one call of the outbox. cause is the error that ended it, or nil.
-func (c *Client) submitMutations(ctx context.Context, turn *writeTurn) (results []outbox.Result, cause error) {
-	mutations := turn.mutations
+func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
 	submit, valueBytes := outbox.Submit{Mutations: mutations, RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}, 0
 	submit.SkipsConfirmation = c.getPolicy(ctx) == ConfirmationBackground
 	for index := range mutations {
@@ -99,18 +98,19 @@ func (c *Client) submitMutations(ctx context.Context, turn *writeTurn) (results 
 		submit.RepeatTimeout = getWriteTimeout(valueBytes)
 	}
 	call := newOutboxCall(ctx, valueBytes)
-	if c.waitForCapacity(call.ctx, mutations); call.ctx.Err() == nil {
-		_, call.startErr = c.beginOperation(call.ctx)
-	}
-	if call.startErr == nil {
-		turn.waitUntilFirst(call.ctx)
-	}
-	return c.runOutboxCall(call, func() outbox.Event {
-		c.outbox.turns.removeTurn(turn)
+	submit.RemainingTime = getRemainingTime(ctx)
+	// The call enters the outbox before it waits for anything, so that no later call of its keys overtakes it, and its deletions are forced meanwhile.
+	c.startOutboxCall(call, func() outbox.Event {
 		c.detectSuspension()
 		submit.Call = call.id
 		return submit
 	})
+	if c.waitForCapacity(call.ctx, mutations); call.ctx.Err() == nil {
+		if _, cause = c.beginOperation(call.ctx); cause != nil {
+			c.updateOutbox(outbox.Detach{Call: call.id, Cause: cause, AwaitsForcing: true})
+		}
+	}
+	return c.finishOutboxCall(call, cause)
 }
 
 func (c *Client) checkMutation(mutation Mutation) error {

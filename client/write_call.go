@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
@@ -30,8 +32,6 @@ type outboxCall struct {
 	// callerCtx lacks the default timeout that ctx has.
 	callerCtx, ctx          context.Context
 	endTimeout, stopRetries context.CancelFunc
-	// startErr is why the session refuses the call, or nil.
-	startErr error
 
 	// The client's mutex guards the fields below. wakeup is not nil while the call waits, and abortSend while it sends.
 	wakeup    chan struct{}
@@ -59,13 +59,17 @@ func (call *outboxCall) wake() {
 	}
 }
 
-// runOutboxCall starts a call with the event of newEvent, and returns its results. cause is the error of the request that ended it, or nil.
-func (c *Client) runOutboxCall(call *outboxCall, newEvent func() outbox.Event) (results []outbox.Result, cause error) {
+// startOutboxCall starts a call with the event of newEvent.
+func (c *Client) startOutboxCall(call *outboxCall, newEvent func() outbox.Event) {
 	c.changeOutbox(func(o *outboxDriver) {
 		o.lastCallID++
 		call.id, o.calls[o.lastCallID] = o.lastCallID, call
 		c.handleOutboxEvent(newEvent())
 	})
+}
+
+// finishOutboxCall returns the results of call. cause is startErr or the error of the request that ended the call, or nil.
+func (c *Client) finishOutboxCall(call *outboxCall, startErr error) (results []outbox.Result, cause error) {
 	cause = c.driveCall(call, math.MaxInt64)
 	call.endTimeout()
 	call.stopRetries()
@@ -76,6 +80,9 @@ func (c *Client) runOutboxCall(call *outboxCall, newEvent func() outbox.Event) (
 		delete(o.calls, call.id)
 		results = c.handleOutboxEvent(outbox.Collect{Call: call.id, CommitErr: commitErr}).Results
 	})
+	if cause = cmp.Or(startErr, cause); !slices.ContainsFunc(results, func(result outbox.Result) bool { return errors.Is(result.Err, cause) }) {
+		cause = nil // The call went on after that request.
+	}
 	return results, cause
 }
 
@@ -106,7 +113,7 @@ func (c *Client) driveCall(call *outboxCall, endAt time.Duration) (cause error) 
 			cause = c.sendWrites(sendCtx, call, request)
 		default:
 			_ = c.awaitOutboxCommit(call.ctx) // A queued write is stored before its call can end. A failure discards it, and gives it its result.
-			if cause = nil; request != nil {
+			if request != nil {
 				cause = c.readForOutbox(call, request)
 			} else {
 				waitForWakeup(call.ctx, wakeup, polled.WakeAt)
@@ -118,8 +125,6 @@ func (c *Client) driveCall(call *outboxCall, endAt time.Duration) (cause error) 
 // checkCall returns why call must end, or nil. The caller holds the mutex.
 func (c *Client) checkCall(call *outboxCall, endAt time.Duration) error {
 	switch {
-	case call.startErr != nil:
-		return call.startErr
 	case call.ctx.Err() != nil:
 		return routing.NewUnavailableError(call.ctx, nil)
 	case c.closed:
@@ -178,15 +183,18 @@ func (c *Client) ResendWritesAndWait(ctx context.Context, timeout time.Duration)
 
 // allowResending overrides Options.ManualResend. The caller holds the mutex.
 func (c *Client) allowResending() {
-	if c.options.ManualResend && !c.outbox.isResendAllowed {
-		c.enforceStoredDeletions()
+	if c.isResendPaused() {
+		c.scheduleForcing(0)
 	}
 	c.outbox.isResendAllowed = true
 }
 
+// isResendPaused reports whether Options.ManualResend is in effect. The caller holds the mutex.
+func (c *Client) isResendPaused() bool { return c.options.ManualResend && !c.outbox.isResendAllowed }
+
 // startResending starts the background call unless it runs or is not allowed. The caller holds the mutex.
 func (c *Client) startResending() {
-	if c.closed || (c.options.ManualResend && !c.outbox.isResendAllowed) {
+	if c.closed || c.isResendPaused() {
 		return
 	}
 	if call := c.outbox.startBackgroundCall(c.network.ctx); call != nil {

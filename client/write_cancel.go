@@ -18,16 +18,18 @@ var ErrWithdrawn = outbox.ErrWithdrawn
 // or a tombstone for an absent key, with the write's version. The client's later writes of the key still apply.
 // A write that an earlier client queued needs a confirmed read, because the Store may be a backup from before it was sent.
 //
-// It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again, unless the write is superseded.
+// It fails with ErrConflict if the write was applied first. After ErrUnknownOutcome, call it again, unless the write is superseded
+// or is a deletion that the client has begun to force, which cannot be canceled.
 func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (WriteStatus, error) {
 	var isClosed bool
 	if c.changeOutbox(func(*outboxDriver) { isClosed = c.closed }); isClosed {
 		return WriteStatus{}, ErrClosed
 	}
 	call := newOutboxCall(ctx, 0)
-	results, _ := c.runOutboxCall(call, func() outbox.Event {
+	c.startOutboxCall(call, func() outbox.Event {
 		return outbox.Cancel{Call: call.id, OperationID: id, ReplacementID: generateOperationID(), RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}
 	})
+	results, _ := c.finishOutboxCall(call, nil)
 	status := newWriteStatus(&results[0].Status)
 	if errors.Is(results[0].Err, ErrUnknownOutcome) {
 		return status, results[0].Err

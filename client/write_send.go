@@ -38,7 +38,7 @@ func (c *Client) sendWrites(abortCtx context.Context, call *outboxCall, send *ou
 		finished.PolicyErr = err
 	}
 	if c.updateOutbox(finished); err != nil && !errors.Is(err, errReconfigured) {
-		c.updateOutbox(outbox.Detach{Call: call.id, Cause: err})
+		c.updateOutbox(outbox.Detach{Call: call.id, Cause: err, AwaitsForcing: true})
 	}
 	return err
 }
