@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 )
 
@@ -180,19 +179,4 @@ func TestConditionalAndLargeWritesAreNotChained(t *testing.T) {
 		}
 		h.expectEqual("the call waits", h.poll(h.submit(next)).Request == nil, true)
 	}
-}
-
-func TestPutBeforeAForcedDeletionTakesNoLaterVersion(t *testing.T) {
-	h := newChainHarness(t)
-	h.writeAsOtherClient("key", "other")
-	sends := h.startSends("a", "b")
-	unsigned := h.submit(h.newPut("key", "c"))
-	h.handle(outbox.DeletionForced{Key: "key"})
-	h.performSends(sends[1], sends[0])
-	h.expectError(h.finishCall(sends[0].call)[0].Err, clienterror.ErrConflict)
-	h.expectError(h.finishCall(sends[1].call)[0].Err, clienterror.ErrConflict)
-	h.expectError(h.finishCall(unsigned)[0].Err, clienterror.ErrUnavailable)
-	h.expectError(h.put("key", "later").Err, nil)
-	h.replayReceived()
-	h.expectEqual("values", h.listValues("key"), "[first other later]")
 }

@@ -28,6 +28,8 @@ type testDriver struct {
 	uncommitted     []outbox.Effects
 	idCount         uint64
 	onEffects       func(*outbox.Effects)
+	// isSignerFailing fails the signatures of forced copies.
+	isSignerFailing bool
 	// recorder is nil unless the test is part of the trace corpus.
 	recorder *traceRecorder
 }
@@ -50,7 +52,11 @@ func newReceipt(log outbox.Log, write *protocol.Write) outbox.Receipt {
 
 // open starts an Outbox on the committed records.
 func (d *testDriver) open(config outbox.Config) {
-	config.Sign = func(write *protocol.Write) { write.Signature = protocol.Signature{1} }
+	config.Sign = func(write *protocol.Write) {
+		if write.Signature = (protocol.Signature{1}); write.IsForced && d.isSignerFailing {
+			write.Signature = protocol.Signature{}
+		}
+	}
 	d.Outbox, d.uncommitted = outbox.New(config), nil
 	d.recorder.recordStart(d.Outbox, config)
 	d.handle(outbox.Load{Records: d.listRecords()})
@@ -121,17 +127,23 @@ func (d *testDriver) withdraw(id protocol.OperationID) outbox.Result {
 	return d.handle(outbox.Collect{Call: call}).Results[0]
 }
 
-// listHolders answers a read from log, which has each key's writes by version. The entries up to prunedVersions are not served.
+// listHolders answers a read from log, which has the holder of each version of each key. The entries up to prunedVersions are not served.
 func listHolders(request *outbox.Request, id outbox.Log, log map[string][]protocol.Write, prunedVersions map[string]uint64) (holders []outbox.Holder) {
 	for _, key := range request.Keys {
 		for index, write := range log[key] {
 			isSearched := slices.ContainsFunc(request.Searches, func(search outbox.Search) bool {
-				return search.Key == key && slices.Contains(search.Versions, write.Version)
+				return search.Key == key && slices.ContainsFunc(search.Versions, write.HoldsVersion)
 			})
-			if index == len(log[key])-1 || (isSearched && write.Version > prunedVersions[key]) {
+			if index == len(log[key])-1 || (isSearched && write.Version > prunedVersions[key] && write.Version == uint64(index+1)) {
 				holders = append(holders, outbox.Holder{Write: write, Receipt: newReceipt(id, &write)})
 			}
 		}
 	}
 	return holders
+}
+
+// appendHolder makes write the holder of every version up to its own.
+func appendHolder(written []protocol.Write, write protocol.Write) []protocol.Write {
+	write.SetReplacedVersion(uint64(len(written)))
+	return append(written, slices.Repeat([]protocol.Write{write}, int(write.Version)-len(written))...)
 }

@@ -80,8 +80,8 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	case previous != nil && state.Version >= previous.Version: // Only a confirmed read can tell whether the copy holds that version.
 		f.isIdle, f.queue.retryAt, o.searchBackoff.retryAt = true, 0, 0
 		return
-	case isOffered && !o.canSign(f.write) && isSignerExcluded(previous, &state, answer):
-		o.abandonCopy(f.write, fmt.Errorf("%w: the aggregators refuse the deletion of key %q, because its signer is not the owner's current key", ErrWithdrawn, previous.Key))
+	case isOffered && !o.canSign(f.write) && (previous.RegistrationVersion == 0 || (o.config.IsOwner && f.write.hasUnlimitedCopy())) && isSignerExcluded(previous, &state, answer):
+		o.abandonCopy(f.write, fmt.Errorf("%w: the aggregators refuse the deletion of key %q, because its signer may no longer write it", ErrWithdrawn, previous.Key))
 		return
 	}
 	next := o.planCopy(f, &state, answer)
@@ -100,10 +100,11 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	}
 }
 
-// isSignerExcluded reports whether a quorum has refused the owner's copy in a state that it could replace.
+// isSignerExcluded reports whether a quorum has refused a copy in a state that it could replace. That stands in for
+// a proof where a read of the registration gives none, so that the copy of a replaced key does not block the next key for ever.
 func isSignerExcluded(offered *protocol.Write, state *protocol.KeyState, answer *memberAnswer) bool {
-	return offered.RegistrationVersion == 0 && countResponses(answer.Responses, func(r *protocol.ForceResponse) bool {
-		return !r.IsAcknowledged && r.Version == state.Version && r.WriteNonce == offered.Binding.Nonce
+	return countResponses(answer.Responses, func(r *protocol.ForceResponse) bool {
+		return !r.IsAcknowledged && r.Version == state.Version && r.WriteNonce == offered.Binding.Nonce && r.RegistrationVersion >= offered.RegistrationVersion
 	}) >= answer.Quorum && state.Version > 0 && (offered.MaxChainStart == 0 || state.Version <= offered.MaxChainStart)
 }
 
@@ -191,7 +192,7 @@ func (f *forcing) hasLaterOverwrite() bool {
 
 // selectVersion returns the version of a first copy. It is above those of the earlier copies, so none of them applies after it.
 func (f *forcing) selectVersion(claimedVersion, skip uint64) uint64 {
-	version := max(claimedVersion, f.queue.version) + skip
+	version := max(claimedVersion, f.queue.getBaseVersion()) + skip
 	for _, other := range f.queue.forcings {
 		version = max(version, other.getCopy().GetVersion()+1)
 	}
@@ -253,7 +254,7 @@ func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion u
 // findUnresolvedCopy returns the earliest unresolved write of the queue that has a copy, or nil.
 func (q *keyQueue) findUnresolvedCopy() (found *write) {
 	for _, f := range q.forcings {
-		if f.getCopy() != nil && f.write.State == Pending && !f.write.isRemoved && (found == nil || f.write.Sequence < found.Sequence) {
+		if f.hasUnresolvedCopy() && (found == nil || f.write.Sequence < found.Sequence) {
 			found = f.write
 		}
 	}
@@ -288,7 +289,7 @@ func (o *Outbox) examineCopy(own *write, found *inspection) {
 	if forced == nil || found.record.GetVersion() >= forced.Version {
 		return
 	}
-	isUnregistered := forced.RegistrationVersion > 0 && found.registrationVersion >= forced.RegistrationVersion && o.canSign(own) && !found.isRegistered
+	isUnregistered := forced.RegistrationVersion > 0 && found.registrationVersion >= forced.RegistrationVersion && o.canSign(own) != found.isRegistered
 	switch {
 	case isUnregistered && own.hasUnlimitedCopy():
 		if o.clearCopy(own); !own.IsStopped {

@@ -56,6 +56,10 @@ func (f *forcing) getCopy() *protocol.Write {
 	return f.write.ForcedCopy
 }
 
+func (f *forcing) hasUnresolvedCopy() bool {
+	return f.getCopy() != nil && f.write.State == Pending && !f.write.isRemoved
+}
+
 // holdsSlot reports whether f counts against MaxForcingSlots.
 func (f *forcing) holdsSlot() bool {
 	return (f.round != nil || f.mayOffer || f.isUnanswered) && !f.isRevocation()

@@ -61,6 +61,11 @@ func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 	if !h.isConfirmed {
 		return
 	}
+	for _, f := range queue.forcings {
+		if version := f.getCopy().GetVersion(); f.hasUnresolvedCopy() && h.isMissing(version) {
+			o.abandonCopy(f.write, fmt.Errorf("no node retains the entry of key %q version %d", queue.key, version))
+		}
+	}
 	for _, version := range h.searchedVersions {
 		if h.isMissing(version) {
 			o.recordMissingVersion(queue, version, h.isExhaustive)
@@ -169,9 +174,6 @@ func (o *Outbox) followWrite(queue *keyQueue, own *write, version uint64, isConf
 // recordMissingVersion takes the fact that an unknown write holds version. That may be any write which was sent with it.
 func (o *Outbox) recordMissingVersion(queue *keyQueue, version uint64, includesPending bool) {
 	for _, own := range queue.listUnresolved() {
-		if own.ForcedCopy.GetVersion() == version {
-			o.abandonCopy(own, fmt.Errorf("no node retains the entry of key %q version %d", queue.key, version))
-		}
 		mayHold := own.ChainedVersions.contains(version) || (!own.IsQueued && (own.Write.Version == version || o.mayHaveMovedDown(own, version)))
 		if mayHold && (includesPending || own.IsStopped) {
 			own.IsQueued, own.HasMissingHolder, own.ChainedVersions = true, true, VersionRange{}

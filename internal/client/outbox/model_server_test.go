@@ -15,7 +15,7 @@ const (
 
 // modelServer is the provider's side of the model.
 type modelServer struct {
-	// log has each key's writes by version. The entries up to prunedVersions are not served.
+	// log has the holder of each version of each key. The entries up to prunedVersions are not served.
 	log            map[string][]protocol.Write
 	prunedVersions map[string]uint64
 	received       []protocol.Write
@@ -29,12 +29,30 @@ type modelServer struct {
 
 func (s *modelServer) getVersion(key string) uint64 { return uint64(len(s.log[key])) }
 
+func (s *modelServer) getRecord(key string) *protocol.Write {
+	if written := s.log[key]; len(written) > 0 {
+		return &written[len(written)-1]
+	}
+	return nil
+}
+
+func (s *modelServer) appendWrite(write protocol.Write) {
+	s.log[write.Key] = appendHolder(s.log[write.Key], write)
+}
+
 // applyWrite appends write if it is valid, and checks the rules of order.
 func (m *model) applyWrite(write protocol.Write) {
-	if m.isOnBackup || write.Binding.Nonce != m.getLog().Binding.Nonce {
+	if write.Binding.Nonce != m.getLog().Binding.Nonce || write.RegistrationVersion != m.getVersion(registrationKey) {
 		return
 	}
-	if write.Version != m.getVersion(write.Key)+1 || write.RegistrationVersion != m.getVersion(registrationKey) {
+	if write.SetReplacedVersion(m.getVersion(write.Key)); write.IsForced && !m.isCopyValid(&write, m.getRecord(write.Key)) {
+		return
+	} else if !write.IsForced && write.Version != m.getVersion(write.Key)+1 {
+		return
+	}
+	if m.isOnBackup {
+		restored := m.findOperation(write.OperationID)
+		m.requiref(!m.hasForcing || !write.Tombstone || restored.applied == nil || !write.CanReplace(m.getRecord(write.Key).Hash()), "deletion %d applies again from a backup", restored.number)
 		return
 	}
 	if !write.Predecessor.IsZero() {
@@ -50,11 +68,22 @@ func (m *model) applyWrite(write protocol.Write) {
 	m.requiref(write.Binding == m.getLog().Binding, "write %d was in no earlier log, but a lost write may replace it", applied.number)
 	m.requiref(applied.applied == nil, "write %d applies twice", applied.number)
 	m.requiref(!applied.isRefused, "write %d applies, although it was reported as failed", applied.number)
+	// A copy may replace the writes that are concurrent with its way to the log, so the client's later writes follow them too.
+	coveredVersion, concurrentVersion := applied.lastVersion, write.Version
+	for _, earlier := range m.log[write.Key] {
+		if earlier.IsForced && m.findOperation(earlier.OperationID) != nil {
+			coveredVersion = max(coveredVersion, earlier.Version)
+		}
+	}
+	if write.IsForced {
+		concurrentVersion = write.MaxChainStart
+		m.forcedCount++
+	}
 	for _, earlier := range m.log[write.Key] {
 		if own := m.findOperation(earlier.OperationID); own != nil {
 			m.requiref(own.number < applied.number || own.isReplacement || applied.isReplacement, "write %d applies after write %d", applied.number, own.number)
 		} else {
-			m.requiref(earlier.Version <= applied.lastVersion,
+			m.requiref(earlier.Version <= coveredVersion || earlier.Version >= concurrentVersion,
 				"write %d replaces version %d, which another client wrote after its call", applied.number, earlier.Version)
 		}
 	}
@@ -62,12 +91,13 @@ func (m *model) applyWrite(write protocol.Write) {
 		previous := append([]protocol.Write{{}}, m.log[write.Key]...)[write.Version-1]
 		m.requiref(write.ValueHash == previous.ValueHash, "replacement %d changes the value", applied.number)
 	}
-	applied.applied, m.log[write.Key] = &write, append(m.log[write.Key], write)
+	applied.applied = &write
+	m.appendWrite(write)
 	// A deletion takes the version of a put that it expects, if that is withdrawn for lack of space.
 	isReleased := m.hasLowDisks && write.Tombstone && slices.ContainsFunc(m.operations[:applied.number], func(put *operation) bool {
 		return put.Key == write.Key && put.blocksDeletion
 	})
-	m.requiref(!applied.IsConditional || write.Version == applied.ExpectedVersion+1 || isReleased, "write %d ignores its condition", applied.number)
+	m.requiref(!applied.IsConditional || write.GetPreviousVersion() == applied.ExpectedVersion || isReleased, "write %d ignores its condition", applied.number)
 }
 
 func (m *model) serveRead(call *modelCall, request *outbox.Request) {

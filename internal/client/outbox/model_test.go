@@ -110,6 +110,9 @@ func (m *model) runAndCheck() {
 		}
 	}
 	backup := maps.Clone(m.records)
+	if m.hasForcing && m.seed%4 < 3 {
+		m.checkForcingWithoutProvider()
+	}
 	m.drain()
 	m.checkOutcomes()
 	if m.seed%2 == 0 {
@@ -146,6 +149,11 @@ type operation struct {
 	isConfirmed bool
 	// lowestRestoredVersion is the lowest version that it may hold if the store of the latest restart is a backup, or 0.
 	lowestRestoredVersion uint64
+	// shownVersion is the lowest version that an honest member showed in the latest answer about it. wasOverwriteRunning is from that time too.
+	shownVersion        uint64
+	wasOverwriteRunning bool
+	// precedesCopy says that a later deletion of its key has had a forced copy.
+	precedesCopy bool
 }
 
 // modelCall is a call of the outbox.
@@ -168,6 +176,7 @@ type model struct {
 	testDriver
 	faults
 	modelServer
+	modelMembers
 	limits                outbox.Limits
 	seed                  uint64
 	random                *rand.Rand
@@ -215,6 +224,8 @@ func (m *model) drawFault(isEnabled bool, period int) bool {
 func (m *model) runRandomEvent() {
 	key := modelKeys[m.random.IntN(3)/2]
 	switch m.now += time.Duration(m.random.IntN(300)) * time.Millisecond; {
+	case m.hasForcing && m.runForcingEvent(key):
+		m.isSignerFailing = m.drawFault(m.missingKey, 4) && m.recorder == nil // A trace has no failures of its signer.
 	case m.drawFault(m.signer != protocol.PublicKey{} && len(m.calls) < 4, 8), m.drawFault(m.signer != protocol.PublicKey{} && m.hasFormat2 && len(m.calls) < 6, 8):
 		m.submit(key)
 	case m.drawFault(len(m.operations) > 0, 25):
@@ -232,6 +243,7 @@ func (m *model) runRandomEvent() {
 		m.prunedVersions[key] = m.getVersion(key)
 	case m.drawFault(m.successor, 100):
 		m.tracef("successor log")
+		m.applyHeldCopies()
 		for _, key := range modelKeys {
 			m.prunedVersions[key] = m.getVersion(key)
 		}
@@ -305,7 +317,7 @@ func (m *model) restart() {
 			awaited.hasLostCaller = awaited.hasListedReceipt
 		}
 	}
-	m.calls = []*modelCall{{id: outbox.Background}}
+	m.calls, m.rounds, m.forcingWakeAt = []*modelCall{{id: outbox.Background}}, nil, 0
 	for _, record := range m.listRecords() {
 		// The application may see a receipt before it is stored.
 		restored := m.findOperation(record.Write.OperationID)
@@ -320,7 +332,7 @@ func (m *model) restart() {
 			restored.lowestRestoredVersion = min(lowestVersion, cmp.Or(record.CopyVersions.First, lowestVersion))
 		}
 	}
-	m.open(outbox.Config{Limits: m.limits, Log: m.getLog(), Signer: m.signer, SignerHash: protocol.Hash(m.signer), HasStore: true})
+	m.open(outbox.Config{Limits: m.limits, Log: m.getLog(), Signer: m.signer, SignerHash: protocol.Hash(m.signer), HasStore: true, ForcesDeletions: m.hasForcing})
 }
 
 // tryCommit fails before or after it has changed the store, or succeeds.
@@ -342,6 +354,12 @@ func (m *model) tryCommit() (err error) {
 func (m *model) recordEffects(effects *outbox.Effects) {
 	for index, report := range effects.Reports {
 		m.recordReport(m.findOperation(report.Write.OperationID), &effects.Reports[index])
+	}
+	m.isForcingAwake = m.isForcingAwake || effects.WakesForcing
+	for _, stored := range effects.Stored {
+		for _, earlier := range m.operations[:m.findOperation(stored.Write.OperationID).number] {
+			earlier.precedesCopy = earlier.precedesCopy || (stored.ForcedCopy != nil && earlier.Key == stored.Write.Key)
+		}
 	}
 	for _, call := range m.calls {
 		call.isAborted = call.isAborted || slices.Contains(effects.Aborted, call.id)
@@ -389,7 +407,7 @@ func (m *model) submit(key string) {
 	var operations []*operation
 	for _, key := range keys {
 		next := m.addOperation(key)
-		if m.random.IntN(3) > 0 {
+		if m.random.IntN(3) > 0 && (!m.hasForcing || m.random.IntN(4) > 0) {
 			if next.Value = fmt.Append(nil, next.number); m.drawFault(m.refusal, 4) {
 				next.Value = append(next.Value, make([]byte, modelMaxValueBytes)...)
 			}
@@ -426,7 +444,7 @@ func (m *model) advanceCall(call *modelCall) {
 		return
 	}
 	if call.id != outbox.Background && (m.drawFault(m.loss, 8) || m.drawFault(call.canceled != nil, 4)) {
-		m.handle(outbox.Detach{Call: call.id, Cause: errTimeout})
+		m.handle(outbox.Detach{Call: call.id, Cause: errTimeout, AwaitsForcing: m.drawFault(m.hasForcing, 2)})
 	}
 	call.isAborted = false
 	polled := m.handle(outbox.Poll{Call: call.id})
@@ -437,6 +455,8 @@ func (m *model) advanceCall(call *modelCall) {
 			m.checkResult(call, call.operations[index], &result)
 		}
 	case request == nil:
+	case m.isProviderSilent:
+		call.advance = func() { m.handle(outbox.RequestFailed{Call: call.id, Err: errTimeout}) }
 	case request.Kind != outbox.Send:
 		call.advance = func() { m.serveRead(call, request) }
 	case err != nil:
@@ -459,8 +479,16 @@ func (m *model) drain() {
 		m.restart()
 	}
 	m.tracef("no more faults")
-	for range 2000 {
-		m.now += time.Second
+	m.isProviderSilent, m.isSignerFailing = false, false
+	for stepCount := range 2000 {
+		if m.now += time.Second; m.hasForcing {
+			for range 8 {
+				m.advanceForcing()
+			}
+			if m.applyHeldCopies(); stepCount == 60 {
+				m.overwriteBlockedKeys()
+			}
+		}
 		for _, call := range slices.Clone(m.calls) {
 			m.advanceCall(call)
 		}
@@ -525,6 +553,9 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
+		if status.HasForcedCopy && m.hasOtherWrite(reported.Key) { // Its copy may still replace another client's write.
+			return
+		}
 		if prunedVersion := m.prunedVersions[reported.Key]; status.Write.Version > prunedVersion {
 			m.supersededWithoutPruningErr = fmt.Errorf("seed %d: version %d is superseded, but entries are pruned only up to version %d", m.seed, status.Write.Version, prunedVersion)
 		}
@@ -539,8 +570,12 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 }
 
 func (m *model) mayFail(failed *operation, status *outbox.Status) bool {
-	return failed.isCanceled || failed.isReplacement || failed.IsConditional || len(failed.Value) > modelMaxValueBytes || status.Write.RegistrationVersion < m.getVersion(registrationKey) ||
-		slices.ContainsFunc(m.log[failed.Key], func(holder protocol.Write) bool { return m.findOperation(holder.OperationID) == nil })
+	return failed.precedesCopy || failed.isCanceled || failed.isReplacement || failed.IsConditional || len(failed.Value) > modelMaxValueBytes || status.Write.RegistrationVersion < m.getVersion(registrationKey) ||
+		status.Write.Signer != m.publisherKey || m.hasOtherWrite(failed.Key)
+}
+
+func (m *model) hasOtherWrite(key string) bool {
+	return slices.ContainsFunc(m.log[key], func(holder protocol.Write) bool { return m.findOperation(holder.OperationID) == nil })
 }
 
 func (m *model) checkOutcomes() {
@@ -582,6 +617,9 @@ func (m *model) checkReportsOnBackup(backup storeBackup) {
 	}
 	for range 40 {
 		m.now += time.Second
+		for index := 0; index < 4 && m.hasForcing; index++ {
+			m.advanceForcing()
+		}
 		for _, call := range slices.Clone(m.calls) {
 			m.advanceCall(call)
 		}
@@ -596,12 +634,15 @@ func (m *model) checkReportsOnBackup(backup storeBackup) {
 		}
 		_ = m.tryCommit()
 	}
+	for _, write := range m.received {
+		m.applyWrite(write)
+	}
 }
 
 // checkLossyMigration starts a successor without the client's writes, in which another client's pruned entries have their versions.
 func (m *model) checkLossyMigration() {
 	m.tracef("successor log without the unsaved writes")
-	m.generation, m.received = m.generation+1, nil
+	m.generation, m.received, m.heldCopies = m.generation+1, nil, nil
 	m.replaceLog(false)
 	for _, lost := range m.operations {
 		if lost.state == outbox.Pending {

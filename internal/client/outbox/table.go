@@ -81,7 +81,8 @@ func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVers
 			versions.Last = wire.MaxUint
 		}
 	}
-	if o.needsForcing(loaded) && loaded.IsUnconditional && loaded.Write.Binding.HasFormat2() { // The original may have forced it since.
+	// The original may have forced a deletion since, and moved the later writes above that.
+	if (o.needsForcing(loaded) || len(queue.forcings) > 0) && loaded.IsUnconditional && loaded.Write.Binding.HasFormat2() {
 		versions.Last = wire.MaxUint
 	}
 	if stored := loaded.CopyVersions; !stored.isEmpty() {
