@@ -108,7 +108,7 @@ func (m *model) startRound(round outbox.ForceRound) {
 	m.rounds = append(m.rounds, func() {
 		// A small skip lets ordinary writes reach the version of a copy.
 		answer := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: modelQuorum, VersionSkip: 12 + m.random.Uint64N(8)}
-		shownVersion := m.getVersion(round.Key)
+		shownVersion, isTombstone := m.getVersion(round.Key), m.getRecord(round.Key) != nil && m.getRecord(round.Key).Tombstone
 		if generation == m.generation {
 			answer.Responses, shownVersion = m.answerRound(&round)
 		}
@@ -117,7 +117,7 @@ func (m *model) startRound(round outbox.ForceRound) {
 			if deletion.shownVersion = shownVersion; m.isRunning(deletion) {
 				deletion.lastVersion = m.getVersion(round.Key)
 			}
-			deletion.wasOverwriteRunning = m.hasRunningOverwrite(deletion)
+			deletion.wasRecordExpendable = isTombstone || m.hasRunningOverwrite(deletion)
 			m.handle(answer)
 		})
 	})
@@ -193,7 +193,7 @@ func (m *model) checkOffer(deletion *operation, forced *protocol.Write) {
 		return
 	}
 	shown := &m.log[deletion.Key][deletion.shownVersion-1]
-	isHarmless := forced.MaxChainStart == 0 && (shown.Tombstone || m.getRecord(deletion.Key).Tombstone || deletion.wasOverwriteRunning)
+	isHarmless := forced.MaxChainStart == 0 && (shown.Tombstone || deletion.wasRecordExpendable)
 	m.requiref(shown.Version <= deletion.lastVersion || m.findOperation(shown.OperationID) != nil || isHarmless || !m.isCopyValid(forced, shown),
 		"the copy of %d is offered over version %d, which another client wrote after its call", deletion.number, shown.Version)
 }

@@ -149,9 +149,10 @@ type operation struct {
 	isConfirmed bool
 	// lowestRestoredVersion is the lowest version that it may hold if the store of the latest restart is a backup, or 0.
 	lowestRestoredVersion uint64
-	// shownVersion is the lowest version that an honest member showed in the latest answer about it. wasOverwriteRunning is from that time too.
+	// shownVersion is the lowest version that an honest member showed in the latest answer about it. wasRecordExpendable
+	// says that the record was then a tombstone, or that the caller of a later unconditional write was waiting.
 	shownVersion        uint64
-	wasOverwriteRunning bool
+	wasRecordExpendable bool
 	// precedesCopy says that a later deletion of its key has had a forced copy.
 	precedesCopy bool
 }
@@ -519,6 +520,8 @@ func (m *model) checkResult(call *modelCall, reported *operation, result *outbox
 		m.requiref(reported.applied == nil && reported.state == "", "call %d returns no write, although it has one", reported.number)
 	default:
 		m.requiref(result.State != outbox.Pending || (isFound && isUnknown), "call %d returns a pending write that is not in the outbox", reported.number)
+		m.requiref(result.Err == nil || isUnknown || errors.Is(result.Err, outbox.ErrWithdrawn) || result.State == outbox.Failed,
+			"call %d returns a definite error for a write that is %s", reported.number, result.State)
 		m.checkStatus(reported, &result.Status)
 	}
 }
@@ -553,7 +556,7 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
-		if status.HasForcedCopy && m.hasOtherWrite(reported.Key) { // Its copy may still replace another client's write.
+		if status.HasForcedCopy && (reported.precedesCopy || m.hasOtherWrite(reported.Key)) { // It has lost its version, and its copy may still replace the record.
 			return
 		}
 		if prunedVersion := m.prunedVersions[reported.Key]; status.Write.Version > prunedVersion {
@@ -585,7 +588,7 @@ func (m *model) checkOutcomes() {
 		}
 		// A restart ends the call that would have returned the receipt of a write that is saved and removed.
 		m.requiref(checked.state != outbox.Pending || checked.hasLostCaller, "write %d has no outcome", checked.number)
-		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
+		m.requiref(checked.state != outbox.Withdrawn || checked.isCanceled || checked.precedesCopy || len(checked.Value) > modelMaxValueBytes, "write %d is withdrawn because of another write", checked.number)
 	}
 }
 

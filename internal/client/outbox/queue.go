@@ -115,9 +115,16 @@ func (q *keyQueue) needsResend() bool {
 	return len(q.pending) > 0 && q.pending[0].task == nil && q.pending[0].sender == nil && !q.isBusy
 }
 
-// needsSearch reports whether only the holders of its CopyVersions, or its forced copy, keep a stopped write from its outcome.
+// needsSearch reports whether only the holders of its CopyVersions, or a forced copy, keep a stopped write from its outcome.
 func (q *keyQueue) needsSearch() bool {
-	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() || stopped.ForcedCopy != nil })
+	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() }) || q.needsSearchForCopy()
+}
+
+// needsSearchForCopy reports whether a stopped write has a copy, or has a version that a copy may have skipped.
+func (q *keyQueue) needsSearchForCopy() bool {
+	return slices.ContainsFunc(q.stopped, func(stopped *write) bool {
+		return stopped.ForcedCopy != nil || ((stopped.PrecedesForcedCopy || stopped.HasForcedCopy) && stopped.mayApply() && stopped.findHeldVersion(0) <= q.version)
+	})
 }
 
 // stopWrite ends the sending of a pending write for good.
@@ -220,7 +227,7 @@ func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 	case !wasListed && (stopped.mayApply() || errors.Is(stopped.Problem, ErrWithdrawn)):
 		stopped.IsDetached = true
 		o.setState(stopped, Withdrawn, stopped.Problem)
-		if o.abortSend(stopped); stopped.HasForcedCopy {
+		if o.abortSend(stopped); !errors.Is(stopped.Problem, ErrWithdrawn) { // Any other error would say that it never applies.
 			o.detachWrite(stopped, stopped.Problem)
 		}
 	default:

@@ -157,7 +157,7 @@ func (e ReadFinished) apply(o *Outbox) {
 		o.recordInspection(queue, &found, slices.Contains(read.busyQueues, queue))
 	}
 	if read.Kind == Inspect && len(read.busyQueues) == 0 {
-		if slices.ContainsFunc(read.Searches, func(search Search) bool { return o.queues[search.Key].findUnresolvedCopy() != nil }) {
+		if slices.ContainsFunc(read.Searches, func(search Search) bool { return o.queues[search.Key].needsSearchForCopy() }) {
 			o.postponeRetry(&o.searchBackoff)
 		} else {
 			o.searchBackoff = backoff{}

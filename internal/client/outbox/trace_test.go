@@ -45,6 +45,8 @@ func TestTracesMatchTheirCorpus(t *testing.T) {
 		checkModelSeed(t, seed, seed%4 < 2)
 		recorder.name = fmt.Sprint("pipelined model seed ", seed)
 		checkPipelinedSeed(t, seed)
+		recorder.name = fmt.Sprint("forcing model seed ", seed)
+		checkForcingSeed(t, seed)
 	}
 	var corpus bytes.Buffer
 	for _, trace := range recorder.order {
@@ -142,6 +144,7 @@ func encodeError(err error) map[string]any {
 	for name, kind := range map[string]error{
 		"conflict": clienterror.ErrConflict, "notFound": clienterror.ErrNotFound, "outboxFull": clienterror.ErrOutboxFull, "unauthorized": clienterror.ErrUnauthorized,
 		"unavailable": clienterror.ErrUnavailable, "unconfirmed": clienterror.ErrUnconfirmed, "unknownOutcome": clienterror.ErrUnknownOutcome, "withdrawn": outbox.ErrWithdrawn,
+		"deletionForced": clienterror.ErrDeletionForced, "deletionPending": clienterror.ErrDeletionPending,
 	} {
 		if errors.Is(err, kind) {
 			encoded[name] = true
@@ -196,6 +199,36 @@ var tracedTests = []func(*testing.T){
 	TestLostDeletionFollowsAWriteThatAnotherClientRestored,
 	TestReplayedLaterWriteGivesALostWriteNoReceipt,
 	TestWritesWithoutAReceiptFollowEachOtherOnASuccessor,
+	TestLateDeletionIsForcedAndGetsItsReceipt,
+	TestCopyIsNotOfferedBeforeItIsStored,
+	TestFailedCallWaitsForTheMembers,
+	TestDeletionWithNeitherAVersionNorACopyFailsWithItsCall,
+	TestClosingAfterACopyLeavesTheOutcomeUnknown,
+	TestDeletionIsForcedAfterItsCall,
+	TestDeletionIsForcedOverItsClientsKeptPut,
+	TestDeletionWithAnUnconfirmedReceiptIsForced,
+	TestRunningDeletionRaisesItsLimitPastOtherWrites,
+	TestDeletionBehindACanceledPutIsNotForcedAgain,
+	TestDeletionThatAMigrationHasAppliedIsNotForcedAgain,
+	TestDeletionThatAMigrationHasMissedAppliesInTheSuccessor,
+	TestDeletionWithoutACallerIsNotForcedOverAWriteOfASuccessor,
+	TestCopyIsNotOfferedOverAWriteThatFollowedItsCall,
+	TestRestoredBackupDoesNotDeleteTwice,
+	TestPutWaitsForTheOutcomeOfACopy,
+	TestSignedPutIsNotSentWhileACopyCouldReplaceIt,
+	TestCopyWithoutAProvableOutcomeBlocksNoPut,
+	TestPutEndsACopyThatWasNeverOffered,
+	TestLaterDeletionDoesNotWaitForAVoidCopy,
+	TestEarlierCopyCannotApplyAfterALaterOne,
+	TestOverlappingDeletionsShareOneCopy,
+	TestPutBeforeAForcedDeletionTakesNoLaterVersion,
+	TestCancellationBeforeTheCopyPreventsIt,
+	TestDeletionWithACopyCannotBeCanceled,
+	TestDeletionThatLosesItsVersionIsNotFailedWhileItsCopyCanApply,
+	TestDeletionPassesACopyWhoseVersionAnotherWriteHolds,
+	TestConditionalDeletionIsForcedOnlyOverTheExpectedVersion,
+	TestCopyOfAReplacedOwnerKeyBlocksNoWriteOfTheNextKey,
+	TestEveryDeletionOfABatchIsForcedAndARevocationNeedsNoSlot,
 	TestMigratedUnconfirmedWriteGivesItsConfirmedPredecessorAReceipt,
 	TestMigratedWithdrawnWriteGivesItsConfirmedPredecessorAReceipt,
 	TestWritesOfOneKeyAreInFlightTogether,

@@ -1,0 +1,502 @@
+package outbox_test
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// forEachForm runs test for a deletion with an ordinary signature, and for one without.
+func forEachForm(t *testing.T, test func(h *forcingHarness, call outbox.CallID, id protocol.OperationID)) {
+	for _, isSigned := range []bool{true, false} {
+		h := newForcingHarness(t)
+		call, id := h.startDeletion(isSigned)
+		test(h, call, id)
+	}
+}
+
+func TestLateDeletionIsForcedAndGetsItsReceipt(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.forceFor(2900 * time.Millisecond)
+		h.expectEqual("copies before the delay", len(h.offered), 0)
+		h.forceFor(200 * time.Millisecond)
+		h.applyCopies()
+		h.writeAsOtherClient("key", "later")
+		result := h.finishCall(call)[0]
+		h.expectError(result.Err, nil)
+		h.expectEqual("the receipt is of the copy", result.Write.IsForced, true)
+		h.expectEntries("[first deleted later]")
+	})
+}
+
+func TestCopyIsNotOfferedBeforeItIsStored(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, _ outbox.CallID, _ protocol.OperationID) {
+		h.now += h.config.ForceDelay
+		h.answerRound(h.handle(outbox.PollForcing{}).Rounds[0])
+		h.now += time.Minute
+		h.expectEqual("rounds before the commit", len(h.handle(outbox.PollForcing{}).Rounds), 0)
+		h.commit()
+		h.expectEqual("the copy is offered", h.handle(outbox.PollForcing{}).Rounds[0].Copy != nil, true)
+	})
+}
+
+func TestFailedCallWaitsForTheMembers(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.handle(outbox.Detach{Call: call, Cause: clienterror.ErrViolation, AwaitsForcing: true})
+		h.expectEqual("the call is done", h.poll(call).IsDone, false)
+		h.forceFor(100 * time.Millisecond)
+		err := h.finishCall(call)[0].Err
+		h.expectError(err, clienterror.ErrDeletionForced)
+		h.expectError(err, clienterror.ErrViolation)
+		h.expectEntries("[first deleted]")
+	})
+}
+
+func TestDeletionWithNeitherAVersionNorACopyFailsWithItsCall(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(false)
+	h.now += h.config.ForceDelay
+	round := h.handle(outbox.PollForcing{}).Rounds[0]
+	h.expectEqual("the outcome is unknown", errors.Is(h.endCall(call).Err, clienterror.ErrUnknownOutcome), false)
+	h.answerRound(round)
+	h.forceFor(time.Minute)
+	h.resendFor(time.Minute)
+	h.expectEntries("[first]")
+}
+
+func TestClosingAfterACopyLeavesTheOutcomeUnknown(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.storeCopy()
+		h.handle(outbox.Detach{Call: call, Cause: clienterror.ErrClosed})
+		err := h.handle(outbox.Collect{Call: call}).Results[0].Err
+		h.expectError(err, clienterror.ErrUnknownOutcome)
+		h.expectEqual("it is reported as forced", errors.Is(err, clienterror.ErrDeletionForced), false)
+	})
+}
+
+func TestDeletionIsForcedAfterItsCall(t *testing.T) {
+	for _, obstacle := range []string{"deadline", "members", "restart", "size limit"} {
+		h := newForcingHarness(t)
+		call, _ := h.startDeletion(true)
+		switch obstacle {
+		case "members":
+			h.areMembersDown = true
+			h.forceFor(10 * time.Second)
+		case "size limit":
+			h.maxRequestBytes = -1
+			h.runFor(call, time.Second)
+		}
+		h.expectError(h.endCall(call).Err, clienterror.ErrUnknownOutcome)
+		if h.areMembersDown, h.received = false, nil; obstacle == "restart" {
+			h.restart()
+		}
+		h.forceFor(5 * time.Second)
+		h.expectEntries("[first deleted]")
+	}
+}
+
+func TestForcingOutlastsAFailureOfTheSigner(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.isSignerFailing = true
+		h.forceFor(5 * time.Second)
+		h.expectEqual("copies without a signature", len(h.offered), 0)
+		h.isSignerFailing = false
+		h.forceFor(time.Second)
+		h.expectError(h.endCall(call).Err, clienterror.ErrDeletionForced)
+	})
+}
+
+// The provider applies the put after both calls have ended, and never says so.
+func TestDeletionIsForcedOverItsClientsKeptPut(t *testing.T) {
+	for _, value := range []string{"kept", "other"} {
+		h := newForcingHarness(t)
+		h.isBlocked, h.areMembersDown = true, true
+		h.put("key", "kept")
+		call := h.submit(h.newPut("key", "deleted"))
+		h.runFor(call, time.Second)
+		h.endCall(call)
+		if value == "kept" {
+			h.replayReceived()
+		} else {
+			h.writeAsOtherClient("key", value)
+		}
+		h.areMembersDown = false
+		h.forceFor(5 * time.Second)
+		h.expectEntries(map[string]string{"kept": "[first kept deleted]", "other": "[first other]"}[value])
+	}
+}
+
+func TestDeletionWithAnUnconfirmedReceiptIsForced(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.policyErr = clienterror.ErrUnconfirmed
+	h.runFor(call, 100*time.Millisecond)
+	h.log["key"], h.received = h.log["key"][:1], nil // The receipt is of a private branch.
+	h.forceFor(time.Second)
+	result := h.finishCall(call)[0]
+	h.expectEqual("state", result.State, outbox.Receipted)
+	h.expectError(result.Err, clienterror.ErrDeletionForced)
+	h.expectEntries("[first deleted]")
+}
+
+func TestRunningDeletionRaisesItsLimitPastOtherWrites(t *testing.T) {
+	h := newForcingHarness(t)
+	h.startDeletion(true)
+	h.forceFor(4 * time.Second)
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	h.forceFor(2 * time.Second)
+	h.expectEntries("[first a b deleted]")
+}
+
+// The cancellation moves the deletion down to version 2, although its chained signature has applied as version 3.
+func TestDeletionBehindACanceledPutIsNotForcedAgain(t *testing.T) {
+	h := newForcingHarness(t)
+	sends := h.startSends("put", "deleted")
+	h.losesResponses = true
+	h.performSends(sends...)
+	h.withdraw(sends[0].request.Writes[0].Write.OperationID)
+	h.writeAsOtherClient("key", "later")
+	h.forceFor(10 * time.Second)
+	h.expectEqual("a copy is offered", len(h.offered) > 0, true)
+	h.expectEntries("[first put deleted later]")
+}
+
+func TestDeletionThatAMigrationHasAppliedIsNotForcedAgain(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.forceFor(4 * time.Second)
+		h.applyCopies()
+		h.startSuccessor()
+		h.writeAsOtherClient("key", "later")
+		h.forceFor(10 * time.Second)
+		h.expectError(h.finishCall(call)[0].Err, clienterror.ErrUnknownOutcome)
+		h.expectEntries("[first deleted later]")
+	})
+}
+
+func TestDeletionThatAMigrationHasMissedAppliesInTheSuccessor(t *testing.T) {
+	for _, hasCaller := range []bool{true, false} {
+		forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+			h.storeCopy()
+			if h.startSuccessor(); hasCaller {
+				h.forceFor(time.Second)
+			} else {
+				h.endCall(call)
+				h.resendFor(time.Minute)
+			}
+			h.expectEntries("[first deleted]")
+		})
+	}
+}
+
+// The successor lacks the version that the deletion knew, and gives it to another client.
+func TestDeletionWithoutACallerIsNotForcedOverAWriteOfASuccessor(t *testing.T) {
+	h := newForcingHarness(t)
+	h.writeAsOtherClient("key", "lost")
+	h.handle(outbox.VersionRead{Key: "key", Version: 2})
+	call, _ := h.startDeletion(true)
+	h.endCall(call)
+	h.log["key"] = h.log["key"][:1]
+	h.startSuccessor()
+	h.writeAsOtherClient("key", "later")
+	h.forceFor(time.Minute)
+	h.expectEntries("[first later]")
+}
+
+// A revocation times out before the members get its copy. Days later, the owner has registered the name elsewhere.
+func TestCopyIsNotOfferedOverAWriteThatFollowedItsCall(t *testing.T) {
+	for _, interruption := range []string{"restart", "sleep", "pause"} {
+		forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+			h.storeCopy()
+			h.endCall(call)
+			switch h.now += time.Millisecond; interruption {
+			case "restart":
+				h.restart()
+			case "sleep":
+				h.handle(outbox.ClockSuspended{})
+			default:
+				h.now += time.Minute
+			}
+			h.writeAsOtherClient("key", "later")
+			h.forceFor(time.Minute)
+			h.resendFor(time.Minute)
+			h.forceFor(time.Minute)
+			h.expectEntries("[first later]")
+		})
+	}
+}
+
+func TestRestoredBackupDoesNotDeleteTwice(t *testing.T) {
+	for _, hasCopy := range []bool{true, false} {
+		forEachForm(t, func(h *forcingHarness, call outbox.CallID, id protocol.OperationID) {
+			if hasCopy {
+				h.storeCopy()
+			} else if _, hasEntry := h.FindWrite(id); !hasEntry {
+				return
+			}
+			h.endCall(call)
+			backup := maps.Clone(h.records)
+			h.forceFor(5 * time.Second)
+			h.writeAsOtherClient("key", "concurrent")
+			h.applyCopies()
+			h.writeAsOtherClient("key", "later")
+			h.records = backup
+			h.restart()
+			h.forceFor(time.Minute)
+			h.resendFor(time.Minute)
+			h.expectState(id, outbox.Receipted)
+			h.expectEntries("[first concurrent deleted later]")
+		})
+	}
+}
+
+func TestPutWaitsForTheOutcomeOfACopy(t *testing.T) {
+	for _, isRestarted := range []bool{true, false} {
+		forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+			h.forceFor(4 * time.Second)
+			if h.endCall(call); isRestarted {
+				h.restart()
+			}
+			h.areMembersDown, h.refusingReplicas = true, map[string]protocol.ErrorCode{"a": protocol.CodeUnavailable, "b": protocol.CodeUnavailable, "c": protocol.CodeUnavailable}
+			early := h.put("key", "early")
+			h.expectError(early.Err, clienterror.ErrDeletionPending)
+			h.expectEqual("state", early.State, "")
+			h.refusingReplicas = nil
+			h.applyCopies()
+			h.expectError(h.put("key", "last").Err, nil)
+			h.expectEntries("[first deleted last]")
+		})
+	}
+}
+
+// The put has a version before the deletion is forced. The deletion then loses its own, and the put would move up to the copy's limit.
+func TestSignedPutIsNotSentWhileACopyCouldReplaceIt(t *testing.T) {
+	h := newForcingHarness(t)
+	sends := h.startSends("deleted", "last")
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	h.forceFor(4 * time.Second)
+	h.handle(outbox.RequestFailed{Call: sends[0].call, Err: errTimeout, IsRetryable: true})
+	h.endCall(sends[0].call)
+	h.performSends(sends[1])
+	h.expectEqual("the put is done before the copy has applied", h.runFor(sends[1].call, 5*time.Second), false)
+	h.applyCopies()
+	h.expectError(h.finishCall(sends[1].call)[0].Err, nil)
+	h.expectEntries("[first a b deleted last]")
+}
+
+func TestCopyWithoutAProvableOutcomeBlocksNoPut(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, id protocol.OperationID) {
+		h.forceFor(4 * time.Second)
+		h.endCall(call)
+		h.applyCopies()
+		h.writeAsOtherClient("key", "later")
+		h.prunedVersions["key"], h.refusingReplicas = uint64(len(h.log["key"])), map[string]protocol.ErrorCode{"a": protocol.CodePruned}
+		h.expectError(h.put("key", "last").Err, nil)
+		h.expectState(id, outbox.Superseded)
+		h.expectEntries("[first deleted later last]")
+	})
+}
+
+func TestPutEndsACopyThatWasNeverOffered(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.storeCopy()
+		h.endCall(call)
+		h.restart()
+		h.writeAsOtherClient("key", "other")
+		h.forceFor(time.Minute)
+		put := h.submit(h.newPut("key", "last"))
+		h.forceFor(time.Second)
+		h.applyCopies()
+		h.expectError(h.finishCall(put)[0].Err, nil)
+		h.applyCopies()
+		h.expectEqual("value", h.listValues("key")[len(h.log["key"])-1], "last")
+	})
+}
+
+func TestLaterDeletionDoesNotWaitForAVoidCopy(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.forceFor(4 * time.Second)
+	h.endCall(call)
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	second, _ := h.startDeletion(false)
+	h.forceFor(4 * time.Second)
+	h.expectError(h.endCall(second).Err, clienterror.ErrDeletionForced)
+	h.expectEntries("[first a b deleted]")
+}
+
+// The provider applies the second copy first, and then another client writes the key.
+func TestEarlierCopyCannotApplyAfterALaterOne(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(false)
+	h.now += h.config.ForceDelay
+	round := h.handle(outbox.PollForcing{}).Rounds[0]
+	responses := make([]protocol.ForceResponse, 3)
+	for index := range responses {
+		responses[index].KeyState = protocol.KeyState{Version: 1, WriteNonce: format2Nonce}
+	}
+	h.handle(outbox.ForceAnswered{Deletion: round.Deletion, Responses: responses, Quorum: 3, VersionSkip: 500})
+	h.forceFor(time.Second)
+	h.endCall(call)
+	h.startDeletion(false)
+	h.forceFor(4 * time.Second)
+	all := h.offered
+	h.offered = all[len(all)-1:]
+	h.applyCopies()
+	h.writeAsOtherClient("key", "later")
+	h.offered = all
+	h.expectEntries("[first deleted later]")
+}
+
+func TestOverlappingDeletionsShareOneCopy(t *testing.T) {
+	h := newForcingHarness(t)
+	first, _ := h.startDeletion(false)
+	second, _ := h.startDeletion(false)
+	h.forceFor(4 * time.Second)
+	h.applyCopies()
+	h.forceFor(2 * time.Second)
+	h.expectError(h.finishCall(first)[0].Err, nil)
+	h.expectError(h.finishCall(second)[0].Err, nil)
+	h.expectEntries("[first deleted deleted]")
+}
+
+func TestPutBeforeAForcedDeletionTakesNoLaterVersion(t *testing.T) {
+	h := newForcingHarness(t)
+	h.writeAsOtherClient("key", "other")
+	sends := h.startSends("a", "b")
+	unsigned := h.submit(h.newPut("key", "c"))
+	call, _ := h.startDeletion(false)
+	h.forceFor(4 * time.Second)
+	h.applyCopies()
+	h.writeAsOtherClient("key", "later")
+	h.performSends(sends[1], sends[0])
+	h.expectError(h.finishCall(sends[0].call)[0].Err, clienterror.ErrConflict)
+	h.expectError(h.finishCall(sends[1].call)[0].Err, clienterror.ErrConflict)
+	h.expectError(h.finishCall(unsigned)[0].Err, clienterror.ErrUnavailable)
+	h.expectError(h.finishCall(call)[0].Err, nil)
+	h.expectEntries("[first other deleted later]")
+}
+
+func TestCancellationBeforeTheCopyPreventsIt(t *testing.T) {
+	h := newForcingHarness(t)
+	h.isBlocked = true
+	h.put("key", "kept")
+	deletion := h.newPut("key", "deleted")
+	call := h.submit(deletion)
+	h.performRequest(call, h.poll(call).Request)
+	round := h.handle(outbox.PollForcing{}).Rounds[0]
+	h.expectError(h.cancel(deletion.OperationID).Err, nil)
+	h.answerRound(round)
+	h.forceFor(time.Minute)
+	h.expectError(h.finishCall(call)[0].Err, outbox.ErrWithdrawn)
+	h.expectEntries("[first kept]")
+}
+
+func TestDeletionWithACopyCannotBeCanceled(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, _ outbox.CallID, id protocol.OperationID) {
+		h.storeCopy()
+		h.restart()
+		h.expectError(h.cancel(id).Err, clienterror.ErrUnknownOutcome)
+		h.expectState(id, outbox.Pending)
+		h.forceFor(4 * time.Second)
+		h.expectError(h.cancel(id).Err, clienterror.ErrDeletionForced)
+		h.expectEntries("[first deleted]")
+	})
+}
+
+func TestDeletionThatLosesItsVersionIsNotFailedWhileItsCopyCanApply(t *testing.T) {
+	h := newForcingHarness(t)
+	call, id := h.startDeletion(true)
+	h.forceFor(4 * time.Second)
+	h.endCall(call)
+	h.writeAsOtherClient("key", "other")
+	h.resendFor(time.Minute)
+	h.expectState(id, outbox.Superseded)
+	h.expectEntries("[first other deleted]")
+}
+
+func TestDeletionPassesACopyWhoseVersionAnotherWriteHolds(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
+		h.forceFor(4 * time.Second)
+		h.log["key"] = appendHolder(h.log["key"], protocol.Write{Key: "key", Version: 500, Tombstone: true, IsForced: true})
+		h.writeAsOtherClient("key", "other")
+		result := h.finishCall(call)[0]
+		h.expectError(result.Err, nil)
+		h.expectEqual("version", result.Write.Version, 502)
+	})
+}
+
+func TestConditionalDeletionIsForcedOnlyOverTheExpectedVersion(t *testing.T) {
+	for _, isSigned := range []bool{true, false} {
+		for _, writtenAt := range []string{"never", "before", "after"} {
+			h := newForcingHarness(t)
+			deletion := h.newPut("key", "deleted")
+			deletion.IsConditional, deletion.ExpectedVersion = true, 1
+			call := h.submit(deletion)
+			if isSigned {
+				h.poll(call)
+				h.handle(outbox.RequestFailed{Call: call, Err: errTimeout, IsRetryable: true})
+			}
+			if writtenAt == "before" {
+				h.writeAsOtherClient("key", "other")
+			}
+			if h.forceFor(4 * time.Second); writtenAt == "after" {
+				h.writeAsOtherClient("key", "other")
+				h.log["key"][1].SetPredecessor(&h.log["key"][0])
+				h.forceFor(4 * time.Second)
+			}
+			if writtenAt == "never" {
+				h.expectEntries("[first deleted]")
+				h.expectError(h.finishCall(call)[0].Err, nil)
+			} else {
+				h.expectEntries("[first other]")
+				h.expectError(h.finishCall(call)[0].Err, clienterror.ErrConflict)
+			}
+		}
+	}
+}
+
+func TestCopyOfAReplacedOwnerKeyBlocksNoWriteOfTheNextKey(t *testing.T) {
+	forEachForm(t, func(h *forcingHarness, _ outbox.CallID, _ protocol.OperationID) {
+		h.forceFor(4 * time.Second)
+		h.replacedSigner, h.config.Signer = h.config.Signer, protocol.PublicKey{2}
+		h.restart()
+		h.forceFor(4 * time.Second)
+		h.expectError(h.put("key", "last").Err, nil)
+		h.expectEntries("[first last]")
+	})
+}
+
+func TestEveryDeletionOfABatchIsForcedAndARevocationNeedsNoSlot(t *testing.T) {
+	h := newForcingHarness(t)
+	keys := []string{protocol.RegistrationPrefix + "name"}
+	for index := range 3 * h.config.MaxForcingSlots {
+		keys = append([]string{fmt.Sprint("key", index)}, keys...)
+	}
+	var deletions []outbox.Mutation
+	for _, key := range keys {
+		h.writeAsOtherClient(key, "value")
+		deletions = append(deletions, h.newPut(key, "deleted"))
+	}
+	call := h.submit(deletions...)
+	h.now += h.config.ForceDelay
+	rounds := h.handle(outbox.PollForcing{}).Rounds
+	h.expectEqual("round count", len(rounds), h.config.MaxForcingSlots+1)
+	h.expectEqual("key of the first round", rounds[0].Key, keys[len(keys)-1])
+	for _, round := range rounds {
+		h.answerRound(round)
+	}
+	h.forceFor(200 * time.Millisecond)
+	h.handle(outbox.Detach{Call: call, Cause: errTimeout})
+	for _, result := range h.handle(outbox.Collect{Call: call}).Results {
+		h.expectError(result.Err, clienterror.ErrDeletionForced)
+	}
+}
