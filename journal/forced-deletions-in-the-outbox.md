@@ -12,9 +12,10 @@ Below, O is an ordinary signature, F the copy, V its version, L its `max_chain_s
 | --- | --- |
 | `ForcedCopy` (flag 15, then the write after `ChainedVersions`) | The latest F. Earlier ones have the same V and no higher L. Nil once F provably cannot apply |
 | `PrecedesForcedCopy` (flag 16) | A later deletion has had a copy. The write keeps its signature, and gets no other version and no new copy |
+| `IsForcedOnly` (flag 17) | The entry was created with its copy, and has no O while that can apply |
 | `HasForcedCopy` (flag 14, as before) | A copy that the record does not track may apply or have applied, so the write ends `superseded` instead of `failed`. Set by the fourth release, and when a copy is abandoned |
 
-A deletion without a version gets its entry with its first copy. That entry is an ordinary queued record above M, which stays unsigned while L is 0. If F turns out void, the existing rules take over, so no second kind of record exists.
+A deletion without a version gets its entry with its first copy. That entry is an ordinary queued record above M, which stays unsigned. Its first copy has L = M + 1. Once a quorum has answered the offer of that copy, a waiting caller signs it again with L = 0, so that it also replaces unchained puts that the provider has kept. If F turns out void, the existing rules take over, so no second kind of record exists.
 
 ## Events and effects
 

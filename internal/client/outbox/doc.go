@@ -63,7 +63,8 @@
 // its rounds beside the calls. journal/forced-deletions-in-the-outbox.md has the reasons.
 //
 //  10. Storage. The copy is one more signature of the deletion's record, and is offered only once that is stored. A deletion without a
-//     version gets its record together with a copy that has no limit, and has no ordinary signature while that copy can apply.
+//     version gets its record together with its copy, and has no ordinary signature while that copy can apply. Once the members have seen
+//     that copy, and if the caller still waits, it is signed again without a limit.
 //  11. Duration. A deletion is forced for as long as it is pending or its receipt is unconfirmed, whatever becomes of its call. While an
 //     earlier deletion of the key is forced and its caller waits, a later one gets no copy.
 //  12. At most once. All copies of a deletion have one version, until a confirmed log shows that none can apply. The limit passes no version that

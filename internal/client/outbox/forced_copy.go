@@ -42,7 +42,7 @@ func (a *memberAnswer) showsEarlierWrite(version uint64) bool {
 		countResponses(a.Responses, func(r *protocol.ForceResponse) bool { return r.HasOperation && r.Version == version }) > a.Quorum/2
 }
 
-// hasUnlimitedCopy reports whether the write must have no ordinary signature, because its copy would apply above that.
+// hasUnlimitedCopy reports whether the write has a copy that replaces any record below its version.
 func (r *Record) hasUnlimitedCopy() bool {
 	return r.ForcedCopy != nil && r.ForcedCopy.MaxChainStart == 0
 }
@@ -80,7 +80,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	case previous != nil && state.Version >= previous.Version: // Only a confirmed read can tell whether the copy holds that version.
 		f.isIdle, f.queue.retryAt, o.searchBackoff.retryAt = true, 0, 0
 		return
-	case isOffered && !o.canSign(f.write) && (previous.RegistrationVersion == 0 || (o.config.IsOwner && f.write.hasUnlimitedCopy())) && isSignerExcluded(previous, &state, answer):
+	case isOffered && !o.canSign(f.write) && (previous.RegistrationVersion == 0 || (o.config.IsOwner && f.write.IsForcedOnly)) && isSignerExcluded(previous, &state, answer):
 		o.abandonCopy(f.write, fmt.Errorf("%w: the aggregators refuse the deletion of key %q, because its signer may no longer write it", ErrWithdrawn, previous.Key))
 		return
 	}
@@ -93,7 +93,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	}
 	if previous != nil && *next == *previous {
 		f.mayOffer = !f.isAcknowledged
-	} else if !isOffered || !answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
+	} else if !isOffered || next.MaxChainStart == 0 || !answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
 		if o.config.Sign(next); next.Signature != (protocol.Signature{}) {
 			o.recordCopy(f, next, state.Version)
 		}
@@ -142,8 +142,8 @@ func (o *Outbox) planCopy(f *forcing, state *protocol.KeyState, answer *memberAn
 		}
 	}
 	if expected, isConditional := f.getExpectedVersion(); isConditional {
-		// This copy skips no version, so it replaces only the expected one.
-		if state.Version != expected || f.queue.version > expected || (own == nil && (len(f.queue.pending) > 0 || f.queue.waiting[0] != caller)) {
+		// This copy skips no version, so it replaces only the expected one. It would not make an earlier copy void either.
+		if earlier := f.queue.findUnresolvedCopy(); state.Version != expected || (earlier != nil && previous == nil) || f.queue.version > expected || (own == nil && (len(f.queue.pending) > 0 || f.queue.waiting[0] != caller)) {
 			return nil
 		}
 		next.Version, next.MaxChainStart = expected+1, expected+1
@@ -152,12 +152,16 @@ func (o *Outbox) planCopy(f *forcing, state *protocol.KeyState, answer *memberAn
 	if next.Version == 0 {
 		next.Version = f.selectVersion(state.Version, answer.VersionSkip)
 	}
-	if own != nil && !(isSameLog && own.hasUnlimitedCopy()) {
-		if isSameLog {
-			next.MaxChainStart = previous.MaxChainStart
-		}
-		next.MaxChainStart = min(raiseLimit(own, next.MaxChainStart, isRunning, state.Version, answer), next.Version-1)
+	// A copy without a limit that reached no member could stay valid for ever. So it follows one with a limit, which the members have seen.
+	switch {
+	case own == nil:
+		next.MaxChainStart = state.Version + 1
+	case !isSameLog:
+		next.MaxChainStart = raiseLimit(own, 0, isRunning, state.Version, answer)
+	case !own.hasUnlimitedCopy() && (!own.IsForcedOnly || !isRunning || answer.round.Copy == nil):
+		next.MaxChainStart = raiseLimit(own, previous.MaxChainStart, isRunning, state.Version, answer)
 	}
+	next.MaxChainStart = min(next.MaxChainStart, next.Version-1)
 	return next
 }
 
@@ -192,7 +196,10 @@ func (f *forcing) hasLaterOverwrite() bool {
 
 // selectVersion returns the version of a first copy. It is above those of the earlier copies, so none of them applies after it.
 func (f *forcing) selectVersion(claimedVersion, skip uint64) uint64 {
-	version := max(claimedVersion, f.queue.getBaseVersion()) + skip
+	version := claimedVersion + skip
+	if baseVersion := f.queue.getBaseVersion(); baseVersion >= version { // The members lack a forced deletion that the client knows.
+		version = baseVersion + skip
+	}
 	for _, other := range f.queue.forcings {
 		version = max(version, other.getCopy().GetVersion()+1)
 	}
@@ -234,10 +241,11 @@ func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion u
 			o.failTask(queue.waiting[0], fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", queue.key, clienterror.ErrUnavailable))
 		}
 		o.createWrite(t)
-		f.write.Write.RegistrationVersion = signed.RegistrationVersion
+		f.write.Write.RegistrationVersion, f.write.IsForcedOnly = signed.RegistrationVersion, !t.IsConditional
 		o.reopenWrite(f.write, max(queue.version, claimedVersion), signed.Binding)
 	}
-	if f.write.ForcedCopy = signed; f.write.hasUnlimitedCopy() {
+	// In a successor log, a backup of the store may have signed the ordinary form.
+	if f.write.ForcedCopy, f.write.IsForcedOnly = signed, f.write.IsForcedOnly && signed.Binding == f.write.Write.Binding; f.write.IsForcedOnly {
 		f.write.Write.RegistrationVersion = signed.RegistrationVersion
 	}
 	for index := 0; isFirst && o.writes[index] != f.write; index++ {
@@ -264,12 +272,12 @@ func (q *keyQueue) findUnresolvedCopy() (found *write) {
 // awaitsCopy reports whether only an inspection can advance the queue, because a copy could replace its first pending write.
 func (q *keyQueue) awaitsCopy() bool {
 	first, forced := q.getFirstPending(), q.findUnresolvedCopy()
-	return forced != nil && (first == nil || forced.Sequence < first.Sequence || first.hasUnlimitedCopy())
+	return forced != nil && (first == nil || forced.Sequence < first.Sequence || first.IsForcedOnly)
 }
 
 // clearCopy takes the fact that the copy of own has not applied, and cannot apply.
 func (o *Outbox) clearCopy(own *write) {
-	if own.ForcedCopy = nil; own.forcing != nil {
+	if own.ForcedCopy, own.IsForcedOnly = nil, false; own.forcing != nil {
 		own.forcing.isAcknowledged, own.forcing.mayOffer = false, false
 	}
 	o.markDirty(own)
@@ -285,20 +293,21 @@ func (o *Outbox) abandonCopy(own *write, problem error) {
 
 // examineCopy ends the copy of own if found shows that no later write needs to wait for it. A holder of its version has already ended it.
 func (o *Outbox) examineCopy(own *write, found *inspection) {
-	forced := own.ForcedCopy
-	if forced == nil || found.record.GetVersion() >= forced.Version {
+	forced, version := own.ForcedCopy, found.record.GetVersion()
+	if forced == nil || version >= forced.Version {
 		return
 	}
 	isUnregistered := forced.RegistrationVersion > 0 && found.registrationVersion >= forced.RegistrationVersion && o.canSign(own) != found.isRegistered
 	switch {
-	case isUnregistered && own.hasUnlimitedCopy():
+	case isUnregistered && own.IsForcedOnly:
 		if o.clearCopy(own); !own.IsStopped {
 			o.stopWrite(own, fmt.Errorf("%w: signing key %s is not registered as the publisher of key %q", clienterror.ErrUnauthorized, forced.Signer, forced.Key))
 		}
 	case isUnregistered, forced.RegistrationVersion > 0 && found.registrationVersion > forced.RegistrationVersion,
 		o.HasFormat2() && forced.Binding.Nonce != o.config.Log.Binding.Nonce:
 		o.clearCopy(own)
-	case own.IsStopped && !own.hasUnlimitedCopy() && found.record.GetVersion() >= forced.MaxChainStart:
-		o.abandonCopy(own, own.Problem)
+	case own.hasUnlimitedCopy() || version < forced.MaxChainStart:
+	case own.IsStopped || (own.IsForcedOnly && !own.canRetry() && version > own.KnownVersion):
+		o.abandonCopy(own, newConflictError(forced.Key, version))
 	}
 }

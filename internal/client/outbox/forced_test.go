@@ -304,20 +304,47 @@ func TestCopyWithoutAProvableOutcomeBlocksNoPut(t *testing.T) {
 	})
 }
 
-func TestPutEndsACopyThatWasNeverOffered(t *testing.T) {
+func TestCopyThatWasNeverOfferedBlocksNoConditionalPut(t *testing.T) {
 	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
 		h.storeCopy()
 		h.endCall(call)
 		h.restart()
 		h.writeAsOtherClient("key", "other")
 		h.forceFor(time.Minute)
-		put := h.submit(h.newPut("key", "last"))
-		h.forceFor(time.Second)
-		h.applyCopies()
-		h.expectError(h.finishCall(put)[0].Err, nil)
-		h.applyCopies()
-		h.expectEqual("value", h.listValues("key")[len(h.log["key"])-1], "last")
+		h.resendFor(time.Minute)
+		put := h.newPut("key", "last")
+		put.IsConditional, put.ExpectedVersion = true, 2
+		h.expectError(h.runCall(put)[0].Err, nil)
+		h.expectEntries("[first other last]")
 	})
+}
+
+func TestDeletionWithoutAVersionReplacesUnchainedPutsThatTheProviderHasKept(t *testing.T) {
+	h := newForcingHarness(t)
+	h.startDeletion(false)
+	h.forceFor(4 * time.Second)
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	h.expectEntries("[first a b deleted]")
+}
+
+// Two other writes make the limited copy void, and the client stops before it has offered the unlimited one.
+func TestPutEndsAnUnlimitedCopyThatWasNeverOffered(t *testing.T) {
+	h := newForcingHarness(t)
+	h.startDeletion(false)
+	h.storeCopy()
+	h.answerRound(h.handle(outbox.PollForcing{}).Rounds[0])
+	h.commit()
+	h.restart()
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	h.forceFor(time.Minute)
+	h.expectEntries("[first a b]")
+	put := h.submit(h.newPut("key", "last"))
+	h.forceFor(time.Second)
+	h.applyCopies()
+	h.expectError(h.finishCall(put)[0].Err, nil)
+	h.expectEntries("[first a b deleted last]")
 }
 
 func TestLaterDeletionDoesNotWaitForAVoidCopy(t *testing.T) {

@@ -248,7 +248,7 @@ func (o *Outbox) settleStopped(queue *keyQueue, stopped *write) {
 func (o *Outbox) canSign(pending *write) bool { return o.config.Signer == pending.Write.Signer }
 
 func (o *Outbox) signIfPossible(pending *write) {
-	if !pending.isSigned() && o.canSign(pending) && !pending.hasUnlimitedCopy() {
+	if !pending.isSigned() && o.canSign(pending) && !pending.IsForcedOnly {
 		pending.Write.Predecessor, pending.Write.ChainDepth = protocol.Hash{}, 0
 		pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
 		o.config.Sign(&pending.Write)

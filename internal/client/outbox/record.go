@@ -108,8 +108,10 @@ type Record struct {
 	HasMissingHolder bool `sample:"-"`
 	// HasForcedCopy says that a copy other than ForcedCopy may have applied or may still apply: one of an earlier release, or one without a provable outcome.
 	HasForcedCopy bool `sample:"-"`
-	// ForcedCopy is nil, or the latest signature of the deletion for the members. Its earlier ones have the same version and no higher limit. It is never modified.
+	// ForcedCopy is nil, or the latest signature of the deletion for the members. Its earlier ones have the same version and replace no more. It is never modified.
 	ForcedCopy *protocol.Write `sample:"-"`
+	// IsForcedOnly says that the deletion had no version before ForcedCopy, and has no ordinary signature beside it. So that copy needs no limit.
+	IsForcedOnly bool `sample:"-"`
 	// PrecedesForcedCopy says that a later deletion of the key has had a copy, so the write gets no other version and no new copy.
 	PrecedesForcedCopy bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
@@ -133,7 +135,7 @@ func (r *Record) codeState(c *wire.Codec) {
 	hasChainedVersions, hasCopy := !r.ChainedVersions.isEmpty(), r.ForcedCopy != nil
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
-		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy, &r.IsForcedOnly,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
