@@ -69,7 +69,7 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	answer := outbox.ForceAnswered{
 		Deletion: round.Deletion, Quorum: cosigners.Group.Quorum(), VersionSkip: protocol.SelectForcedVersion(0, rand.New(rand.NewChaCha8(protocol.GenerateHash()))),
 	}
-	request := &protocol.ForceRequest{Log: log.ID, Nonce: protocol.GenerateHash(), Key: round.Key, Version: round.Version, OperationID: round.OperationID, Deletion: round.Copy}
+	request := round.NewRequest(log.ID, protocol.GenerateHash())
 	answer.Responses = c.network.askMembers(cosigners, request, func(responses []protocol.ForceResponse) bool { return round.IsDecided(responses, answer.Quorum) })
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {

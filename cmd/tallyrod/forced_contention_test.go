@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -100,7 +100,7 @@ func TestLongDeletionsAndPutsKeepTheirOrderInAStall(t *testing.T) {
 	for round := range *stallCount {
 		random := rand.New(rand.NewPCG(1, uint64(round)))
 		drawDuration := func(limit time.Duration) time.Duration { return time.Duration(random.Int64N(int64(limit))) }
-		stallDuration, writes := enforcement.Delay+drawDuration(7*time.Second), map[string][]recordedWrite{}
+		stallDuration, writes := outbox.DefaultLimits().ForceDelay+drawDuration(7*time.Second), map[string][]recordedWrite{}
 		var mutex sync.Mutex
 		var calls sync.WaitGroup
 		startWrite := func(writer *client.Client, delay, timeout time.Duration, mutation client.Mutation) {

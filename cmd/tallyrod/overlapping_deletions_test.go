@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 )
 
@@ -33,7 +33,7 @@ func TestOverlappingForcedDeletionsAllSucceed(t *testing.T) {
 			}
 		})
 	}
-	time.Sleep(enforcement.Delay + time.Second)
+	time.Sleep(outbox.DefaultLimits().ForceDelay + time.Second)
 	c.signalRole(deployment.RoleServer, syscall.SIGCONT)
 	calls.Wait()
 }

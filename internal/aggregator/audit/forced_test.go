@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -140,21 +140,25 @@ func TestMemberAcknowledgesOnlyADeletionThatTheServerCanApply(t *testing.T) {
 
 // signBothForms returns the forced and the ordinary form of one deletion of p0/key. The client's core signs the former.
 func (c *cluster) signBothForms() (forced, ordinary *protocol.Write) {
-	ordinary = c.server.NewWrite("p0", "p0/key", nil)
-	ordinary.OperationID = protocol.OperationID{1}
-	c.server.SignWrite(ordinary, protocoltest.NewKey("p0"))
-	deletion := enforcement.Deletion{
-		Log: c.identity, Key: ordinary.Key, SigningKey: protocoltest.NewKey("p0"), OperationID: ordinary.OperationID, Random: rand.New(rand.NewPCG(1, 2)),
+	config := outbox.Config{Limits: outbox.DefaultLimits(), Log: outbox.NewLog(c.identity), ForcesDeletions: true}
+	config.SetSigningKey(c.identity, protocoltest.NewKey("p0"))
+	core := outbox.New(config)
+	core.Handle(0, outbox.Submit{Call: 1, Mutations: []outbox.Mutation{{OperationID: protocol.OperationID{1}, Key: "p0/key"}}})
+	read := outbox.ReadFinished{Call: 1}
+	for _, key := range core.Handle(0, outbox.Poll{Call: 1}).Request.Keys {
+		read.Holders = append(read.Holders, outbox.Holder{Write: *c.server.Records[key]})
 	}
-	state := enforcement.Ordinary{Version: ordinary.Version, KnownVersion: ordinary.Version - 1}
-	var responses []protocol.ForceResponse
+	core.Handle(0, read)
+	ordinary = &core.Handle(0, outbox.Poll{Call: 1}).Request.Writes[0].Write
+	round := core.Handle(config.ForceDelay, outbox.PollForcing{}).Rounds[0]
+	answer := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: 3, VersionSkip: protocol.SelectForcedVersion(0, rand.New(rand.NewPCG(1, 2)))}
 	for _, m := range c.members {
-		response, err := m.core.Force(deletion.NewRequest(protocol.Hash{}, state), nil)
+		response, err := m.core.Force(round.NewRequest(c.identity.ID, protocol.Hash{}), nil)
 		c.requireNoError(err)
-		responses = append(responses, *response)
+		answer.Responses = append(answer.Responses, *response)
 	}
-	deletion.AddResponses(responses, 3, state)
-	return deletion.NewRequest(protocol.Hash{}, state).Deletion, ordinary
+	core.Handle(config.ForceDelay, answer)
+	return core.Handle(config.ForceDelay, outbox.PollForcing{}).Rounds[0].Copy, ordinary
 }
 
 // appendChain appends count puts of p0/key, of which each but the first names its predecessor.

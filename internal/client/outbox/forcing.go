@@ -225,6 +225,11 @@ func (f *forcing) findEarlierWrite(version uint64) *write {
 	return nil
 }
 
+// NewRequest returns the request of the round.
+func (r *ForceRound) NewRequest(logID, nonce protocol.Hash) *protocol.ForceRequest {
+	return &protocol.ForceRequest{Log: logID, Nonce: nonce, Key: r.Key, Version: r.Version, OperationID: r.OperationID, Deletion: r.Copy}
+}
+
 // IsDecided reports whether no further member's response to the round is worth waiting for.
 // A signature waits for all, because the first 2f+1 may be faulty members and ones from which the provider withholds its log.
 func (r *ForceRound) IsDecided(responses []protocol.ForceResponse, quorum int) bool {

@@ -3,9 +3,10 @@ package deterministic
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
-	"github.com/tallyrod/tallyrod/internal/client/enforcement"
+	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/server/forcing"
 	"github.com/tallyrod/tallyrod/internal/server/sequencing"
@@ -57,13 +58,17 @@ func (p *plan) drawForcingPlan(seed uint64, random *rand.Rand) {
 	}
 }
 
-// deleter runs the production enforcement core, and checks what follows.
+// deleter forces deletions with the production outbox core, and checks what follows.
 type deleter struct {
 	*process
-	world   *world
-	running *enforcement.Deletion
-	// ordinary is the other form of running. Only outside a censorship is it ever signed.
-	ordinary enforcement.Ordinary
+	world *world
+	// running has one deletion, whose caller never stops waiting. Its clock makes a round due at every poll.
+	running *outbox.Outbox
+	clock   time.Duration
+	// isSigned says that the deletion also has its ordinary form, which it gets only outside a censorship.
+	isSigned bool
+	// round is that of a deleter that has crashed while it asked the members, or nil.
+	round    *outbox.ForceRound
 	isAsking bool
 	// acknowledged are the deletions that 2f+1 members have acknowledged.
 	acknowledged []acknowledgedDeletion
@@ -110,29 +115,36 @@ func (d *deleter) tick() {
 	}
 	isDue := map[forcingMode]bool{forcingFlood: true, forcingOutages: w.step%20 == 0, forcingPartition: w.step%100 == 0}[mode]
 	if d.running == nil && (isDue || (mode.isCensoring() && w.getSlot() >= w.plan.cheatSlot && len(d.acknowledged) == 0)) {
-		random := w.drawHash()
-		d.running = &enforcement.Deletion{Log: w.identity, Key: recordKey, SigningKey: ownerKey, IsOwner: true, OperationID: protocol.OperationID(random[:]), Random: w.random}
-		w.mutations[protocol.HashBytes(d.running.OperationID[:])] = &mutation{startMillis: w.nowMillis}
-		// No write can pass this version, so the deletion stays valid under any load.
-		if d.ordinary = (enforcement.Ordinary{KnownVersion: 1 << 50}); !mode.isCensoring() && w.drawChance(0.5) {
-			d.signOrdinaryDeletion()
-		}
+		d.startDeletion()
 	}
 	if d.running != nil && !d.isAsking {
 		d.askMembers()
 	}
 }
 
-// signOrdinaryDeletion lets the ordinary deletion reach the servers at about the time of the forced one, and another signer's put follow it.
-func (d *deleter) signOrdinaryDeletion() {
+func (d *deleter) handle(event outbox.Event) outbox.Effects {
+	d.clock += time.Minute
+	return d.running.Handle(d.clock, event)
+}
+
+func (d *deleter) startDeletion() {
+	w, random := d.world, d.world.drawHash()
+	config, id := outbox.Config{Limits: outbox.DefaultLimits(), Log: outbox.NewLog(w.identity), ForcesDeletions: true}, protocol.OperationID(random[:])
+	config.SetSigningKey(w.identity, ownerKey)
+	d.running, d.round, w.mutations[protocol.HashBytes(id[:])] = outbox.New(config), nil, &mutation{startMillis: w.nowMillis}
+	d.handle(outbox.Submit{Call: 1, Mutations: []outbox.Mutation{{OperationID: id, Key: recordKey}}})
+	if d.isSigned = !w.plan.forcing.isCensoring() && w.drawChance(0.5); d.isSigned {
+		d.running.Handle(d.clock, outbox.VersionRead{Key: recordKey, Version: w.main.getRecord().GetVersion()})
+		d.sendOrdinaryDeletion(d.running.Handle(d.clock, outbox.Poll{Call: 1}).Request.Writes[0].Write)
+	}
+}
+
+// sendOrdinaryDeletion lets deletion reach the servers at about the time of its copy, and another signer's put follow it.
+func (d *deleter) sendOrdinaryDeletion(deletion protocol.Write) {
 	w := d.world
-	version := w.main.getRecord().GetVersion()
-	d.ordinary = enforcement.Ordinary{Version: version + 1, KnownVersion: version}
-	deletion := protocol.Write{Key: recordKey, Version: version + 1, Tombstone: true, OperationID: d.running.OperationID}
-	w.identity.SignWrite(&deletion, ownerKey)
 	writes := []protocol.WriteWithValue{{Write: deletion}}
 	if w.drawChance(0.5) {
-		writes = append(writes, w.newWrite(version+2)...)
+		writes = append(writes, w.newWrite(deletion.Version+1)...)
 		if put := &writes[1].Write; w.drawChance(0.5) {
 			put.SetPredecessor(&deletion)
 			w.identity.SignWrite(put, ownerKey)
@@ -158,8 +170,11 @@ func (d *deleter) fillDisk(a *aggregator) {
 
 // askMembers makes one round. The faulty member acknowledges anything and invents the key's state, and so the last correct one is not asked.
 func (d *deleter) askMembers() {
-	w, deletion := d.world, d.running
-	request := deletion.NewRequest(w.drawHash(), d.ordinary)
+	if d.round == nil {
+		d.round = &d.handle(outbox.PollForcing{}).Rounds[0]
+	}
+	w, round := d.world, d.round
+	request := round.NewRequest(w.identity.ID, w.drawHash())
 	var responses []protocol.ForceResponse
 	for _, member := range w.observer.getFinal().getLog().Configurations[0].AggregatorGroups[0] {
 		a := w.findAggregator(member.PublicKey)
@@ -183,12 +198,17 @@ func (d *deleter) askMembers() {
 	}
 	d.isAsking = true
 	w.scheduleOn(d.process, 4*stepMillis, func() {
-		if deletion.AddResponses(responses, aggregatorQuorum, d.ordinary); deletion.State >= enforcement.Acknowledged {
-			if d.running = nil; request.Deletion != nil && request.Version == 0 {
-				d.recordAcknowledgment(request.Deletion.Version)
+		d.handle(outbox.ForceAnswered{Deletion: round.Deletion, Responses: responses, Quorum: aggregatorQuorum, VersionSkip: protocol.SelectForcedVersion(0, w.random)})
+		isApplied := len(slices.DeleteFunc(slices.Clone(responses), func(response protocol.ForceResponse) bool {
+			return !response.HasOperation && (round.Copy == nil || response.Version < round.Copy.Version)
+		})) >= aggregatorQuorum
+		// Without an ordinary form, the deletion goes on until its copy has no limit, and so stays valid under any load.
+		if isApplied || (round.IsDecided(responses, aggregatorQuorum) && (d.isSigned || round.Copy == nil || round.Copy.MaxChainStart == 0)) {
+			if d.running = nil; round.Copy != nil && !d.isSigned {
+				d.recordAcknowledgment(round.Copy.Version)
 			}
 		}
-		d.isAsking = false
+		d.isAsking, d.round = false, nil
 	})
 }
 

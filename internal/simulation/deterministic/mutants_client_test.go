@@ -12,7 +12,7 @@ var clientMutants = map[string]mutant{
 	"C5_relay_is_trusted":       {Detection, []patch{{sessionPath + "delivery.go", "&d.Attestation.Attestation, response) != nil", "&d.Attestation.Attestation, response) != nil && false"}}},
 	"C5_repeated_member_counts": {Detection, []patch{{sessionPath + "delivery.go", "other.Aggregator == candidate.Aggregator", "false"}}},
 	"writes_share_a_version": {Saved, []patch{
-		{outboxPath + "queue.go", "max(previousVersion, next.KnownVersion) + 1;", "max(0*previousVersion, next.KnownVersion) + 1;"},
+		{outboxPath + "queue.go", "max(previousVersion+1, next.KnownVersion+1,", "max(0*previousVersion, next.KnownVersion+1,"},
 		{outboxPath + "history.go", "if later.Sequence <= own.Sequence {", "if true {"},
 	}},
 	"withdrawn_write_fails_without_proof": {Saved, []patch{{outboxPath + "queue.go", "!stopped.mayApply() && stopped.CopyVersions.isEmpty();", "stopped.CopyVersions.isEmpty();"}}},

@@ -20,5 +20,5 @@ var forcingMutants = map[string]mutant{
 	"chain depth counts a tombstone":             {Saved, []patch{{"protocol/write.go", "0; !previous.Tombstone {", "0; true {"}}},
 	"cosignature has no minimum read size":       {Confirmation, []patch{{forcedCorePath, "c.setMinReadSize(held.obsoleteHead.Size)", ""}}},
 	"client ignores the minimum read size":       {Confirmation, []patch{{"internal/client/session/call.go", "case !call.isWrite && call.checkpoint.Size < call.minReadSize:", "case false:"}}},
-	"client takes the largest claim":             {Detection, []patch{{"internal/client/enforcement/enforcement.go", "claims[len(claims)-1-quorum/2]", "slices.Max(claims) + 1"}}},
+	"client takes the largest claim":             {Detection, []patch{{outboxPath + "forced_copy.go", "claims[len(claims)-1-a.Quorum/2]", "slices.Max(claims) + 1"}}},
 }
