@@ -63,7 +63,7 @@ func (s *blockingStore) Commit(changes []client.Change) error {
 	return s.Store.Commit(changes)
 }
 
-// The call ends while its signed deletion is not stored. That applies later, and a put follows it before the servers get the forced copy.
+// The call ends while its signed deletion and its copy are not stored. The copy then reaches the aggregators, the deletion applies, and a put follows it before the servers get the forced copy.
 func TestLongDeletionBehindABlockedStoreAppliesOnce(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
@@ -79,9 +79,10 @@ func TestLongDeletionBehindABlockedStoreAppliesOnce(t *testing.T) {
 	defer cancel()
 	store.mutex.Lock()
 	_, err = deleter.Delete(ctx, key)
-	if store.mutex.Unlock(); !errors.Is(err, client.ErrDeletionForced) {
+	if store.mutex.Unlock(); !errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrDeletionForced) {
 		t.Fatalf("the deletion returned %v", err)
 	}
+	c.waitForWithheldKey(key)
 	restartAggregators := c.stopNodes(c.cluster.ListNodes(deployment.RoleAggregator)...)
 	stop()
 	testutil.WaitUntil(t, commandTimeout, "a receipt for the ordinary deletion", func() bool {

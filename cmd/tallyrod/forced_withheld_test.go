@@ -85,7 +85,7 @@ func TestLongUnsignedForcedDeletionKeepsItsClientsLaterPut(t *testing.T) {
 	defer silent.Close()
 	ctx, cancel := context.WithTimeout(client.WithServer(t.Context(), protocol.Endpoint{URL: "http://" + silent.Addr().String()}), 2500*time.Millisecond)
 	defer cancel()
-	if status, err := writer.Delete(ctx, "demo/key"); !errors.Is(err, client.ErrDeletionForced) || status.State != "" {
+	if status, err := writer.Delete(ctx, "demo/key"); !errors.Is(err, client.ErrDeletionForced) || status.State != client.WritePending {
 		t.Fatalf("the deletion returned state %q and %v", status.State, err)
 	}
 	ctx, cancel = context.WithTimeout(t.Context(), time.Second)

@@ -136,10 +136,10 @@ func (o *Outbox) moveWritesUp(queue *keyQueue) {
 func (o *Outbox) needsHolder(queue *keyQueue) bool {
 	return slices.ContainsFunc(queue.pending, func(pending *write) bool {
 		return pending.KnownVersion < queue.version && (!pending.canRetry() || pending.mayApply())
-	}) && slices.ContainsFunc(o.writes, func(own *write) bool {
+	}) && (queue.findUnresolvedCopy() != nil || slices.ContainsFunc(o.writes, func(own *write) bool {
 		return own.Write.Key == queue.key && own.Sequence < queue.pending[0].Sequence && own.mayApply() &&
 			(own.Write.Version == queue.version || own.ChainedVersions.contains(queue.version))
-	})
+	}))
 }
 
 // isEvictable reports whether the outbox may forget finished. If a withdrawn write were forgotten and then
