@@ -115,7 +115,11 @@ func (m *model) startRound(round outbox.ForceRound) {
 		m.rounds = append(m.rounds, func() {
 			m.tracef("the members answer %d about version %d: %+v", deletion.number, round.Version, listKeyVersions(answer.Responses))
 			if deletion.shownVersion = shownVersion; m.isRunning(deletion) {
-				deletion.lastVersion = m.getVersion(round.Key)
+				for _, follower := range m.operations[deletion.number:] { // The later writes replace the deletion, whatever that replaces.
+					if follower.Key == round.Key {
+						follower.lastVersion = m.getVersion(round.Key)
+					}
+				}
 			}
 			deletion.wasRecordExpendable = isTombstone || m.hasRunningOverwrite(deletion)
 			m.handle(answer)
