@@ -130,6 +130,11 @@ func (t *task) isUnsent() bool {
 	return t.write != nil && !t.write.mayApply() && t.write == t.queue.getFirstPending()
 }
 
+// lacksExpectedVersion reports whether the task's write is the next to be sent, although the pending write that it expected is gone.
+func (t *task) lacksExpectedVersion() bool {
+	return t.isUnsent() && t.write.awaitsCondition() && t.write.KnownVersion < t.ExpectedVersion
+}
+
 // needsRead reports whether the next task of a key can be neither signed nor refused without a read.
 func (o *Outbox) needsRead(t *task) bool {
 	_, isRegistered := o.findRegistration(t.Key)
@@ -143,12 +148,13 @@ func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 		o.finishDeferredTask(t)
 	case t.isUnsent() && t.write.Write.Version <= queue.version && !t.IsConditional && !o.needsHolder(queue):
 		o.moveWritesUp(queue)
-	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version:
+	case t.isUnsent() && t.IsConditional && t.ExpectedVersion < queue.version, t.lacksExpectedVersion() && t.hasRead && t.ExpectedVersion > queue.version:
 		o.stopWrite(t.write, t.newConditionError())
+	case t.lacksExpectedVersion() && t.ExpectedVersion == queue.version:
+		t.write.KnownVersion = queue.version
+		o.markDirty(t.write)
 	case remainingTime > 0 && o.isBacklogged(t, remainingTime):
-		if err := fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable); !o.deferFailure(t, err) {
-			o.failTask(t, err)
-		}
+		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
 	case !o.isNext(t) || o.needsRead(t):
 	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
 		o.createWrite(t)
@@ -220,6 +226,8 @@ func (o *Outbox) detachWrite(unresolved *write, cause error) {
 // endTask gives up on an open task. The outcome of one with a write is unknown, and any other is never written.
 func (o *Outbox) endTask(t *task, cause error) {
 	switch last := t.queue.getLastPending(); {
+	case t.write != nil && t.write.isDurable():
+		o.completeWrite(t.write, nil)
 	case t.write != nil:
 		o.reportUnknownOutcome(t.write, cause)
 	case t.isBehindCopy():

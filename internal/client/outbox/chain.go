@@ -47,8 +47,8 @@ func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 		return nil
 	}
 	previous, next := queue.pending[count-1], queue.pending[count]
-	if previous.task == nil && previous.link.previousID == 0 && next.ChainedVersions.isEmpty() {
-		return nil // No chain starts behind a write whose call has failed, so the later one can still be canceled at once.
+	if previous.task == nil && previous.link.previousID == 0 && next.ChainedVersions.isEmpty() && !queue.isDraining {
+		return nil // During an outage no chain starts behind a write whose call has failed, so the later one can still be canceled at once.
 	}
 	if next.sender != nil || next.link.previousID == previous.link.id || !next.IsQueued || !next.IsUnconditional || !o.canSign(next) ||
 		next.Write.Version != previous.Write.Version+1 || next.KnownVersion != previous.KnownVersion ||
@@ -123,6 +123,7 @@ func (o *Outbox) moveWritesUp(queue *keyQueue) {
 	for _, pending := range slices.Clone(queue.pending) {
 		switch {
 		case pending.KnownVersion >= queue.version:
+		case pending.awaitsCondition() && queue.version < pending.Write.Version:
 		case pending.canRetry() && !pending.mayApply():
 			o.reopenWrite(pending, queue.version, o.config.Log.Binding)
 		default:

@@ -180,3 +180,14 @@ func TestConditionalAndLargeWritesAreNotChained(t *testing.T) {
 		h.expectEqual("the call waits", h.poll(h.submit(next)).Request == nil, true)
 	}
 }
+func TestBacklogOfEndedCallsDrainsInChains(t *testing.T) {
+	h := newChainHarness(t)
+	h.isBlocked = true
+	for index := range 20 {
+		h.put("key", fmt.Sprint(index))
+	}
+	h.isBlocked, h.requestCount = false, 0
+	h.resendFor(time.Minute)
+	h.expectEqual("version", len(h.log["key"]), 21)
+	h.expectEqual("request count", h.requestCount, 2)
+}

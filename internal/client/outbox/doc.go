@@ -14,12 +14,13 @@
 //     version of the client's last pending write of the key, whichever is higher. In entry format 1, if the known version is 5 s old, the
 //     call stores the write and reads the key again before it sends. The operation ID stays the same if the version changes.
 //  2. Conditions. A conditional write is signed only if that rule gives it the expected version plus one. If it expects a version that
-//     holds only if a pending write fails, it waits unsigned. Otherwise a new read proves the conflict.
+//     holds only if a pending write fails, it waits unsigned. Otherwise a new read proves the conflict. So does it if the pending write that
+//     a signed one expects has failed or is withdrawn, and the caller still waits.
 //  3. Chains. Only the first pending write of a key is sent with its stored signature. The others are queued. In entry format 2, an
 //     unconditional one is also sent behind a running request, with a second signature that names the previous write as its predecessor.
 //     That applies only if the client's earlier writes hold every version above its known one, so at most one signature of a write applies.
 //     Until a confirmed log shows another holder of one of those versions, the write counts as sent. Rule 6 ignores its refusal.
-//     No chain starts behind a write whose call has ended, or that has another known version.
+//     No chain starts behind a write that has another known version, or whose call has ended while the key's latest send has no receipt.
 //     A key has up to 256 writes of up to 32 KiB in flight. Each SDK puts them in
 //     up to 6 requests, which calls with the same confirmation policy share. Any other call
 //     waits unsigned while an earlier call of its key waits, and then first sends the pending writes of that key. Each call has its own

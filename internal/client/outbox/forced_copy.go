@@ -299,7 +299,8 @@ func (o *Outbox) examineCopy(own *write, found *inspection) {
 	}
 	isUnregistered := forced.RegistrationVersion > 0 && found.registrationVersion >= forced.RegistrationVersion && o.canSign(own) != found.isRegistered
 	switch {
-	case isUnregistered && own.IsForcedOnly:
+	case isUnregistered && (own.IsForcedOnly || own.Write.RegistrationVersion == found.registrationVersion): // The members' claim did not name the signer.
+		own.IsQueued, own.ChainedVersions = true, VersionRange{}
 		if o.clearCopy(own); !own.IsStopped {
 			o.stopWrite(own, fmt.Errorf("%w: signing key %s is not registered as the publisher of key %q", clienterror.ErrUnauthorized, forced.Signer, forced.Key))
 		}

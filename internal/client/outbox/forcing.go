@@ -305,10 +305,7 @@ func (o *Outbox) deferFailure(t *task, cause error) bool {
 
 // finishDeferredTask ends t once its forcing has nothing more to tell the caller.
 func (o *Outbox) finishDeferredTask(t *task) {
-	switch f := t.forcing; {
-	case t.write != nil && (t.write.State == Saved || (t.write.State == Receipted && t.write.IsConfirmed)):
-		o.completeWrite(t.write, nil)
-	case f.isAcknowledged || f.isIdle || f.remainingRounds == 0 || !o.isForcible(f) || o.followsAnotherDeletion(f):
+	if f := t.forcing; f.isAcknowledged || f.isIdle || f.remainingRounds == 0 || !o.isForcible(f) || o.followsAnotherDeletion(f) {
 		o.endTask(t, t.deferredCause)
 	}
 }

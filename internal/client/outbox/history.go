@@ -112,13 +112,13 @@ func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool)
 	case own == nil && isConfirmed && o.HasFormat2(): // The response also has the key's latest entry.
 		o.recordVersion(queue.key, holder.Write.Version)
 	case own == nil:
-		o.versions.remove(queue.key)
+		o.versions.expire(queue.key, o.now)
 		queue.isVersionRecent = false
 	case own.isActive() || own.IsStopped:
 		if own.Write = holder.Write; isConfirmed && o.isForEarlierLog(own) {
 			o.recordPredecessors(queue, own, holder.Receipt)
 		}
-		own.Operation = holder.Operation
+		own.Operation, queue.isDraining = holder.Operation, true
 		o.recordReceipt(queue, own, Receipted, holder.Receipt, isConfirmed)
 		// An earlier client of the store may have had the receipts of chained writes above a loaded one.
 		if queue.version = max(queue.version, holder.Write.Version); !own.isLoaded || !o.HasFormat2() || o.isVersionFresh(queue.key) {
@@ -202,6 +202,9 @@ func (o *Outbox) recordTakenVersion(queue *keyQueue, version uint64) {
 		case version <= own.KnownVersion || version > own.Write.Version:
 		case !own.IsQueued: // An earlier release has sent it, or a previous log held it.
 			o.stopWrite(own, fmt.Errorf("%w: another client wrote key %q version %d while version %d was pending", ErrWithdrawn, queue.key, version, own.Write.Version))
+		case own.awaitsCondition() && version < own.Write.Version:
+			own.KnownVersion = version
+			o.markDirty(own)
 		case own.canRetry():
 			own.task.hasRead = false
 			o.reopenWrite(own, version, o.config.Log.Binding)

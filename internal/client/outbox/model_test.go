@@ -87,6 +87,8 @@ func checkPipelinedSeed(t *testing.T, seed uint64) int {
 	return m.chainedCount
 }
 
+func TestOldReadRestoresNoLowerVersion(t *testing.T) { checkModelSeed(t, 39991, false) }
+
 func TestRestartMayLoseTheResultOfASavedWrite(t *testing.T) { checkPipelinedSeed(t, 163776) }
 
 func TestPipelinedWriteEndsOnlyWithACause(t *testing.T) {

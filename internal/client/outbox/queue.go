@@ -29,6 +29,8 @@ type keyQueue struct {
 	isVersionRecent bool
 	// isBusy says that a request sends or inspects the first pending write.
 	isBusy, isUnsettled bool
+	// isDraining says that the latest send of the key has ended with a receipt.
+	isDraining bool
 	retryState
 }
 
@@ -195,7 +197,7 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 				o.markDirty(next)
 			}
 		}
-		if next.IsQueued && version != next.Write.Version {
+		if next.IsQueued && version != next.Write.Version && (version > next.Write.Version || !next.awaitsCondition()) {
 			if !next.IsUnconditional && next.Write.Version != 0 {
 				o.stopWrite(next, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, next.Write.Version-1))
 				continue

@@ -224,6 +224,14 @@ func (w *write) canRetry() bool {
 	return w.task != nil && !w.task.IsConditional && !w.PrecedesForcedCopy && !w.HasMissingHolder
 }
 
+// awaitsCondition reports whether the write is conditional, unsent and has a caller, so that a read can still show the version that it expects.
+func (w *write) awaitsCondition() bool {
+	return w.task != nil && !w.IsUnconditional && !w.IsReplacement && !w.PrecedesForcedCopy && !w.mayApply()
+}
+
+// isDurable reports whether the write has a receipt that meets every confirmation policy.
+func (w *write) isDurable() bool { return w.State == Saved || (w.State == Receipted && w.IsConfirmed) }
+
 // getVisibleStatus returns what the application may see: nil before the write is stored, and no finished state before that is stored.
 func (w *write) getVisibleStatus() *Status {
 	if w.storedState == "" {

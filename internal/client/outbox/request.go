@@ -137,7 +137,9 @@ func (o *Outbox) startRead(c *call, tasks []*task) bool {
 	var readers []*task
 	read := Request{Kind: Read, IsOptional: true}
 	for _, t := range tasks {
-		if t.isUnsent() && !t.hasRead && !o.isVersionFresh(t.Key) {
+		if t.lacksExpectedVersion() {
+			readers, read.IsOptional = append(readers, t), false
+		} else if t.isUnsent() && !t.hasRead && !o.isVersionFresh(t.Key) {
 			readers = append(readers, t)
 		} else if o.isNext(t) && o.needsRead(t) {
 			readers, read.IsOptional = append(readers, t), false

@@ -49,6 +49,7 @@ func (e SendFinished) apply(o *Outbox) {
 		case isCurrent && send.isUnanswered(index):
 			sent.isRefused, sent.Problem = true, cmp.Or(send.answer.Refusals[index], errUnconfirmedConflict)
 			queue := o.queues[sent.Write.Key]
+			queue.isDraining = false
 			if queue.refusedBy = append(queue.refusedBy, send.answer.Replica); len(queue.refusedBy) > o.config.MaxRefusals {
 				queue.refusedBy = queue.refusedBy[1:]
 			}
@@ -105,12 +106,13 @@ func (o *Outbox) failSend(send *request, err error) bool {
 		if !send.isUnanswered(index) {
 			if sent.isActive() && sent.link.previousID != 0 {
 				sent.Problem = err
-			} else if sent.State == Saved || (sent.State == Receipted && sent.IsConfirmed) { // The response to another request has shown it.
+			} else if sent.isDurable() { // The response to another request has shown it.
 				o.completeWrite(sent, nil)
 			}
 			continue
 		}
 		queue := o.queues[sent.Write.Key]
+		queue.isDraining = false
 		sent.isRefused, sent.Problem = lacksSpace || (isTooLarge && len(send.sent) == 1), err
 		if len(send.sent) > 1 && (clienterror.IsPermanentRefusal(err) || cost > o.config.MinSplitBytes) {
 			queue.maxRequestBytes = cost / 2

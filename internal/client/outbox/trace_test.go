@@ -242,5 +242,8 @@ var tracedTests = []func(*testing.T){
 	TestPendingWritesOfOneKeyShareARequest,
 	TestWritesBeyondTheRequestLimitShareOne,
 	TestWriteBehindAFailedCallStaysUnsent,
+	TestBacklogOfEndedCallsDrainsInChains,
+	TestConditionalWriteOutlivesThePendingWriteThatItExpected,
+	TestCallThatEndsAfterItsWriteIsSavedSucceeds,
 	TestConditionalAndLargeWritesAreNotChained,
 }

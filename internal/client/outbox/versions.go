@@ -39,6 +39,9 @@ func (c *versionCache) add(key string, version uint64, now time.Duration) {
 	c.newer[key] = knownVersion{version: max(version, previous), seenAt: now}
 }
 
+// expire keeps the version of key only as a lower bound, so that an old response cannot restore a lower one.
+func (c *versionCache) expire(key string, now time.Duration) { c.add(key, 0, now-c.lifetime) }
+
 func (c *versionCache) remove(key string) {
 	delete(c.newer, key)
 	delete(c.older, key)
