@@ -76,7 +76,7 @@ type ForceRequest struct {
 	Log   Hash
 	Nonce Hash
 	Key   string
-	// Version and OperationID are those of the ordinary deletion. Version is 0 if that is not signed.
+	// Version, unless it is 0, asks whether the write of OperationID holds it. That is the ordinary deletion, or a write that precedes it.
 	Version     uint64
 	OperationID OperationID
 	// Deletion is nil, or a forced deletion of Key.
@@ -106,7 +106,8 @@ type KeyState struct {
 type ForceResponse struct {
 	ConfigurationSequence uint64
 	KeyState
-	// HasOperation says that the ordinary deletion is in the member's log at Version, or that the entry of its version is pruned.
+	// HasOperation says that the request's operation may hold its Version: the member's log has it there, or
+	// the holder is pruned and no longer the key's record, or is neither under a signed checkpoint nor confirmed.
 	HasOperation bool
 	// IsAcknowledged says that the member has synced the request's deletion, and keeps it until a confirmed
 	// head has made it invalid. Without one in the request, it says that the log lacks a forced deletion of the key.

@@ -31,9 +31,9 @@ func (a *aggregator) handleForce(_ context.Context, request *protocol.ForceReque
 	if err := audit.CheckForceRequest(a.identity, request); err != nil {
 		return nil, err
 	}
-	findHolder := func() *protocol.Write {
+	findHolder := func() protocol.IndexedEntry {
 		holder, _ := a.log.FindWrite(request.Key, request.Version) // Its entry has no write after an error.
-		return holder.Entry.Write
+		return holder
 	}
 	findHolder() // The store caches the positions of a long search, so none runs under the core's mutex.
 	err = a.receiptQueue.runInSharedStep(a, func(core *audit.Core) (err error) {

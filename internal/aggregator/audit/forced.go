@@ -235,8 +235,8 @@ func isDeletionSigned(log *protocol.Log, deletion *protocol.Write) bool {
 }
 
 // Force answers a client's request, which has passed CheckForceRequest. A suspended member does so too.
-// findHolder returns the write that holds the request's version, or nil if its entry is not retained.
-func (c *Core) Force(request *protocol.ForceRequest, findHolder func() *protocol.Write) (*protocol.ForceResponse, error) {
+// findHolder returns the entry that holds the request's version, which has no write if it is not retained.
+func (c *Core) Force(request *protocol.ForceRequest, findHolder func() protocol.IndexedEntry) (*protocol.ForceResponse, error) {
 	membership, err := c.GetMembership()
 	switch c.refreshLog(); {
 	case err != nil:
@@ -260,13 +260,16 @@ func (c *Core) Force(request *protocol.ForceRequest, findHolder func() *protocol
 }
 
 // hasOperation returns ForceResponse.HasOperation. record is the current one of the request's key.
-func (c *Core) hasOperation(request *protocol.ForceRequest, record *protocol.Write, findHolder func() *protocol.Write) bool {
+func (c *Core) hasOperation(request *protocol.ForceRequest, record *protocol.Write, findHolder func() protocol.IndexedEntry) bool {
 	if request.Version == 0 || request.Version > record.GetVersion() {
 		return false
 	}
-	holder := record
-	if !record.HoldsVersion(request.Version) {
-		holder = findHolder()
+	held := findHolder()
+	holder := held.Entry.Write
+	if holder != nil && held.Index >= max(c.log.Checkpoint.Size, c.confirmations.getConfirmedSize()) {
+		return true // The server may abandon that entry, and give its version to the operation.
+	} else if holder == nil && record.HoldsVersion(request.Version) {
+		holder = record
 	}
 	return holder == nil || holder.OperationID == request.OperationID
 }

@@ -161,6 +161,26 @@ func (c *cluster) signBothForms() (forced, ordinary *protocol.Write) {
 	return core.Handle(config.ForceDelay, outbox.PollForcing{}).Rounds[0].Copy, ordinary
 }
 
+func TestOnlyASignedEntryShowsThatAnotherWriteHoldsAVersion(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m, record := c.members[0], c.server.Records["p0/key"]
+	size := c.server.Size()
+	for _, test := range []struct {
+		holder   protocol.IndexedEntry
+		expected bool
+	}{
+		{protocol.IndexedEntry{Index: size - 1, Entry: protocol.Entry{Write: record}}, false},
+		{protocol.IndexedEntry{Index: size, Entry: protocol.Entry{Write: record}}, true},
+		{protocol.IndexedEntry{}, false}, // The record outlives its entry.
+	} {
+		request := &protocol.ForceRequest{Log: c.identity.ID, Key: record.Key, Version: record.Version, OperationID: protocol.OperationID{1}}
+		response, err := m.core.Force(request, func() protocol.IndexedEntry { return test.holder })
+		if c.requireNoError(err); response.HasOperation != test.expected {
+			t.Errorf("has_operation is %t for the holder at index %d of %d signed entries", response.HasOperation, test.holder.Index, size)
+		}
+	}
+}
+
 // appendChain appends count puts of p0/key, of which each but the first names its predecessor.
 func (c *cluster) appendChain(count int) {
 	for index := range count {

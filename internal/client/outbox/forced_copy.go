@@ -73,9 +73,8 @@ func (r *Record) findHeldVersion(minVersion uint64) (lowest uint64) {
 func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	state, previous := answer.selectKeyState(), f.getCopy()
 	isOffered := previous != nil && answer.round.Copy != nil && *answer.round.Copy == *previous
-	if f.claimedVersion = state.Version; isOffered && answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
-		f.isAcknowledged = true
-	}
+	isNewlyAcknowledged := isOffered && !f.isAcknowledged && answer.round.isAcknowledged(answer.Responses, answer.Quorum)
+	f.claimedVersion, f.isAcknowledged = state.Version, f.isAcknowledged || isNewlyAcknowledged
 	switch {
 	case previous != nil && state.Version >= previous.Version: // Only a confirmed read can tell whether the copy holds that version.
 		f.isIdle, f.queue.retryAt, o.searchBackoff.retryAt = true, 0, 0
@@ -91,9 +90,12 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	if previous != nil {
 		next.Signature = previous.Signature
 	}
-	if previous != nil && *next == *previous {
+	switch {
+	case previous != nil && *next == *previous:
 		f.mayOffer = !f.isAcknowledged
-	} else if !isOffered || next.MaxChainStart == 0 || !answer.round.isAcknowledged(answer.Responses, answer.Quorum) {
+	case isOffered && f.isAcknowledged && next.MaxChainStart > 0 && (isNewlyAcknowledged || state.Version <= previous.MaxChainStart):
+		// Members also acknowledge a void copy until a confirmed head drops it. So the limit still rises, but only once in each poll interval.
+	default:
 		if o.config.Sign(next); next.Signature != (protocol.Signature{}) {
 			o.recordCopy(f, next, state.Version)
 		}

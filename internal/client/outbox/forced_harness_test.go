@@ -15,6 +15,8 @@ type forcingHarness struct {
 	// offered are the copies that have left the client.
 	offered        []protocol.Write
 	areMembersDown bool
+	// keepsVoidCopies acknowledges a copy that has been offered before, as members do while no head is confirmed.
+	keepsVoidCopies bool
 }
 
 // newForcingHarness has a log of entry format 2, in which the client has written version 1 of "key".
@@ -74,7 +76,7 @@ func (h *forcingHarness) answerRound(round outbox.ForceRound) {
 	answer, written := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: 3, VersionSkip: 100}, h.log[round.Key]
 	response := protocol.ForceResponse{KeyState: protocol.KeyState{Version: uint64(len(written)), WriteNonce: h.config.Log.Binding.Nonce}}
 	if response.Version > 0 {
-		response.IsTombstone, response.IsAcknowledged = written[len(written)-1].ValueHash.IsZero(), round.Copy != nil && h.isCopyValid(round.Copy)
+		response.IsTombstone, response.IsAcknowledged = written[len(written)-1].ValueHash.IsZero(), round.Copy != nil && (h.isCopyValid(round.Copy) || (h.keepsVoidCopies && slices.Contains(h.offered, *round.Copy)))
 	}
 	if version := round.Version; 0 < version && version <= response.Version {
 		response.HasOperation = written[version-1].OperationID == round.OperationID || (version < response.Version && version <= h.prunedVersions[round.Key])

@@ -147,6 +147,7 @@ func TestDeletionWithAnUnconfirmedReceiptIsForced(t *testing.T) {
 
 func TestRunningDeletionRaisesItsLimitPastOtherWrites(t *testing.T) {
 	h := newForcingHarness(t)
+	h.keepsVoidCopies = true
 	h.startDeletion(true)
 	h.forceFor(4 * time.Second)
 	h.writeAsOtherClient("key", "a")

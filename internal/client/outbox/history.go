@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // history is what one response shows about the versions of one key.
@@ -162,6 +163,9 @@ func (o *Outbox) followWrite(queue *keyQueue, own *write, version uint64, isConf
 			}
 			if later.IsStopped && !later.ChainedVersions.isEmpty() {
 				o.markDirty(later)
+			}
+			if own.HasForcedCopy && later.IsUnconditional && !later.CopyVersions.isEmpty() { // The original of the store has seen that copy too.
+				later.CopyVersions.Last = wire.MaxUint
 			}
 			later.ChainedVersions.removeUpTo(version)
 			if later.KnownVersion = max(later.KnownVersion, version); isConfirmed {

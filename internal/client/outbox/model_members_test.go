@@ -39,6 +39,13 @@ func TestForcingOutboxMatchesItsModel(t *testing.T) {
 	}
 }
 
+// Each of these seeds has found a bug.
+func TestForcingRegressionSeeds(t *testing.T) {
+	for _, seed := range []uint64{26458, 39751, 43454} {
+		checkForcingSeed(t, seed)
+	}
+}
+
 // checkForcingSeed returns the number of applied copies.
 func checkForcingSeed(t *testing.T, seed uint64) int {
 	m := newModel(t, seed)

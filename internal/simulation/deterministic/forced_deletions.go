@@ -188,7 +188,7 @@ func (d *deleter) askMembers() {
 		call(w, d.process, a.process, func() (response *protocol.ForceResponse, isAnswered bool) {
 			var err error
 			return response, a.step(func() {
-				response, err = a.core.Force(request, func() *protocol.Write { return a.log.findHolder(request.Version) })
+				response, err = a.core.Force(request, func() protocol.IndexedEntry { return a.log.findHolder(request.Version) })
 			}) && err == nil
 		}, func(response *protocol.ForceResponse) {
 			// The key is live for a signer that repeats its deletions.
@@ -315,14 +315,14 @@ func (d *deleter) findMissingDeletion() string {
 // GetActiveLog implements cosigning.Log.
 func (r *serverReplica) GetActiveLog() (*protocol.Log, error) { return r.store.identity, nil }
 
-// findHolder returns nil if the copy lacks the entry that holds version.
-func (r *logCopy) findHolder(version uint64) *protocol.Write {
+// findHolder returns no write if the copy lacks the entry that holds version.
+func (r *logCopy) findHolder(version uint64) protocol.IndexedEntry {
 	for index := r.firstHashSize; index < r.size; index++ {
 		if write := r.branch.entries[index].Write; write != nil && write.Key == recordKey && write.HoldsVersion(version) {
-			return write
+			return protocol.IndexedEntry{Index: index, Entry: r.branch.entries[index]}
 		}
 	}
-	return nil
+	return protocol.IndexedEntry{}
 }
 
 // ReadRecord implements audit.Log.
