@@ -558,7 +558,8 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
-		if status.HasForcedCopy && (reported.precedesCopy || m.hasOtherWrite(reported.Key)) { // It has lost its version, and its copy may still replace the record.
+		// Its ordinary signature is invalid, and its copy may still replace the record.
+		if status.HasForcedCopy && (reported.precedesCopy || m.hasOtherWrite(reported.Key) || status.Write.RegistrationVersion < m.getVersion(registrationKey)) {
 			return
 		}
 		if prunedVersion := m.prunedVersions[reported.Key]; status.Write.Version > prunedVersion {
