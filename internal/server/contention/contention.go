@@ -71,7 +71,8 @@ func (c *Core[Request]) RecordApplied(write *protocol.Write) []Request {
 // RecordConflict takes a write whose version was taken. Unless it returns 0, Expire is due at that time.
 func (c *Core[Request]) RecordConflict(now time.Duration, write *protocol.Write) (expiresAt time.Duration) {
 	previous, hasLost := c.attempts[write.OperationID]
-	if write.Version <= previous.version { // Anyone can repeat a signature.
+	// Anyone can repeat a signature. A chained write cannot come before its predecessor, which its reservation would delay.
+	if write.Version <= previous.version || !write.Predecessor.IsZero() {
 		return 0
 	}
 	putBounded(&c.attempts, write.OperationID, attempt{version: write.Version, lostAt: now})

@@ -68,3 +68,13 @@ func TestSecondLossReplacesAnEarlyReservation(t *testing.T) {
 	c.expectDelayed(newWrite(2, 7, false), false)
 	c.expectResumed(c.Expire(expiresAt), 3)
 }
+
+func TestChainedDeletionDoesNotDelayItsPredecessor(t *testing.T) {
+	c := testCore{t: t}
+	put, deletion := newWrite(1, 1, false), newWrite(2, 2, true)
+	deletion.SetPredecessor(put)
+	c.RecordConflict(0, put)
+	c.RecordConflict(0, deletion)
+	c.RecordApplied(newWrite(3, 3, false))
+	c.expectDelayed(newWrite(1, 4, false), false)
+}
