@@ -33,8 +33,13 @@ type journal struct {
 	// overdueCount counts the running uses of the Store that have outlasted their call by writeCommitGrace.
 	overdueCount atomic.Int64
 
-	commitMutex sync.Mutex
-	closed      bool
+	// startedCount counts the commits that have taken their changes. It grows under the client's mutex.
+	startedCount atomic.Uint64
+
+	// commitMutex guards closed, and durableCount, which is the startedCount of the latest successful commit.
+	commitMutex  sync.Mutex
+	closed       bool
+	durableCount uint64
 
 	// The client's mutex guards the fields below.
 	changes     []Change
@@ -106,12 +111,16 @@ func (c *Client) persist() error {
 	if j == nil {
 		return nil
 	}
+	earlierCount := j.startedCount.Load()
 	j.commitMutex.Lock()
 	defer j.commitMutex.Unlock()
-	if j.closed {
+	if j.durableCount > earlierCount { // Otherwise each waiter would commit the changes of those that have arrived after it.
+		return nil
+	} else if j.closed {
 		return ErrClosed
 	}
 	c.mutex.Lock()
+	commitNumber := j.startedCount.Add(1)
 	changes := j.changes
 	for _, change := range c.session.TakeChanges() {
 		changes = append(changes, Change(change))
@@ -124,9 +133,13 @@ func (c *Client) persist() error {
 	}
 	c.mutex.Unlock()
 	if len(changes) == 0 {
+		j.durableCount = commitNumber
 		return nil
 	}
 	err := j.store.Commit(changes)
+	if err == nil {
+		j.durableCount = commitNumber
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if j.failed.Store(err != nil); err != nil {
