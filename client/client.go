@@ -35,6 +35,8 @@ type Client struct {
 	journal   *journal
 	closeOnce sync.Once
 	closeErr  error
+	// closing is closed by Close, which ends the requests of running calls.
+	closing chan struct{}
 
 	// startedAt is the origin of the core's time.
 	startedAt time.Time
@@ -77,7 +79,7 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 		options.Clock = SystemClock{}
 	}
 	c := &Client{network: n, options: options, affinity: routing.Affinity{Seed: rand.Uint32()}, startedAt: options.Clock.Now(), tickAt: session.Never}
-	if options.Store == nil {
+	if c.closing = make(chan struct{}); options.Store == nil {
 		c.createSession(n.current.Load(), protocol.GenerateHash())
 	} else if err := c.restore(); err != nil {
 		return nil, fmt.Errorf("client state: %w", err)
@@ -147,6 +149,7 @@ func (c *Client) closeSession(ctx context.Context) error {
 	c.applyEffects()
 	c.stopWrites()
 	c.mutex.Unlock()
+	close(c.closing)
 
 	_, err := c.sealAndDeliver(ctx)
 	c.Abandon()

@@ -139,6 +139,8 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	batch, begin := c.joinMemberBatch(queries)
 	select {
 	case <-batch.done:
+	case <-c.closing:
+		return ErrClosed
 	case <-ctx.Done():
 		return errors.New("the aggregators have not answered")
 	}

@@ -49,8 +49,9 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 		balancer, request.Affinity = log.newBalancer(nodes, nil, []*routing.Node{server}), new(routing.Affinity)
 	}
 	c.network.status.prefetch(&c.affinity)
+	request.Closed = c.closing
 	response, err := balancer.Call(ctx, request)
-	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) && !routing.IsShed(err) {
+	if err != nil && !errors.Is(err, errReconfigured) && !errors.Is(err, context.Canceled) && !errors.Is(err, ErrClosed) && !routing.IsShed(err) {
 		if c.network.status.checkAfterFailure(ctx); nodes.lifetime.Err() != nil && ctx.Err() == nil {
 			err = errReconfigured
 		}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 )
 
@@ -142,6 +143,8 @@ func (r *runningCall[T]) runAttempts(ctx context.Context) ([]T, error) {
 		case <-nextRetryTime:
 		case <-r.replicas.getReplacedChannel():
 			return r.results, r.replicas.balancer.options.CheckConfiguration()
+		case <-r.replicas.getClosedChannel():
+			return r.results, clienterror.ErrClosed
 		case hedgeSlots <- struct{}{}:
 			r.replicas.hasHedgeSlot = true
 		case finished := <-r.outcomes:

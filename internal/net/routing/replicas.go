@@ -50,6 +50,8 @@ type Request struct {
 	AvoidedURLs []string
 	// ExcludedURLs names replicas that get no attempt, not even a hedge, unless it names all.
 	ExcludedURLs []string
+	// Closed, unless it is nil, is closed with the client. That ends the call with clienterror.ErrClosed.
+	Closed <-chan struct{}
 }
 
 func (r *Request) avoids(replica *Node) bool {
@@ -235,6 +237,14 @@ func (c *replicaCall) getReplacedChannel() <-chan struct{} {
 		return nil
 	}
 	return c.balancer.options.Replaced
+}
+
+// getClosedChannel returns Request.Closed. c may be nil.
+func (c *replicaCall) getClosedChannel() <-chan struct{} {
+	if c == nil {
+		return nil
+	}
+	return c.Closed
 }
 
 // getRequiredHedgeSlots returns the semaphore that must admit next, or nil if it may start now. c may be nil.
