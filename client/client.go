@@ -29,6 +29,8 @@ type Client struct {
 	memberBatcher   memberBatcher
 	// isOnlineKey says that the signing key has been the online key of an owner policy.
 	isOnlineKey atomic.Bool
+	// signerPause is nil unless the signing key is an external signer.
+	signerPause *routing.Pause
 	// release closes what Open created.
 	release func() error
 	// journal is nil without a Store.
@@ -79,6 +81,9 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 		options.Clock = SystemClock{}
 	}
 	c := &Client{network: n, options: options, affinity: routing.Affinity{Seed: rand.Uint32()}, startedAt: options.Clock.Now(), tickAt: session.Never}
+	if options.SigningKey != nil && options.SigningKey.HasSigner() {
+		c.signerPause = new(routing.Pause)
+	}
 	if c.closing = make(chan struct{}); options.Store == nil {
 		c.createSession(n.current.Load(), protocol.GenerateHash())
 	} else if err := c.restore(); err != nil {

@@ -50,6 +50,9 @@ func (c *Client) createOutbox() {
 	if config.MaxBytes = c.options.MaxOutboxBytes; c.options.SigningKey != nil {
 		config.SetSigningKey(c.log.Log, c.options.SigningKey)
 	}
+	if sign := config.Sign; c.signerPause != nil {
+		config.Sign = func(write *protocol.Write) { c.signerPause.Run(func() { sign(write) }) }
+	}
 	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin()}
 }
 
@@ -84,8 +87,11 @@ func (c *Client) recordConfirmedWrites() {
 
 // handleOutboxEvent applies the effects of event, except those that answer a Poll or a Collect.
 func (c *Client) handleOutboxEvent(event outbox.Event) outbox.Effects {
-	o := c.outbox
+	o, earlierDuration := c.outbox, c.signerPause.GetDuration()
 	effects := o.Handle(routing.ReadUptime(), event)
+	if duration := c.signerPause.GetDuration() - earlierDuration; duration > 0 {
+		o.Handle(routing.ReadUptime(), outbox.SignerWaited{Duration: duration}) // It has no effects.
+	}
 	for _, value := range effects.Values {
 		c.journal.put(valuePrefix, value.Sequence, value.Bytes)
 	}

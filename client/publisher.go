@@ -69,7 +69,7 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 		return WriteStatus{}, err
 	}
 	callerCtx := ctx
-	ctx, cancel := withDefaultTimeout(ctx)
+	ctx, cancel := withDefaultTimeout(c.excludeSignerTime(ctx))
 	defer cancel()
 	lookupCtx := ctx
 	if mutation.Delete {

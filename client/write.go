@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -41,12 +43,22 @@ func (c *Client) writeOne(ctx context.Context, mutation Mutation) (WriteStatus, 
 // DefaultTimeout restarts with each request; once it expires,
 // the mutations of later requests fail with ErrUnavailable.
 func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteResult {
-	wasOwner := c.isOwner()
+	ctx, wasOwner := c.excludeSignerTime(ctx), c.isOwner()
 	results := c.applyMutations(ctx, mutations)
 	if !wasOwner {
 		c.repeatAsOwner(ctx, mutations, results)
 	}
 	return results
+}
+
+// GetSignerTime returns how long the client has waited for the crypto.Signer of its signing key. No write's default timeout counts that time.
+func (c *Client) GetSignerTime() time.Duration { return c.signerPause.GetDuration() }
+
+func (c *Client) excludeSignerTime(ctx context.Context) context.Context {
+	if c.signerPause == nil {
+		return ctx
+	}
+	return routing.WithPause(ctx, c.signerPause)
 }
 
 func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []WriteResult {

@@ -25,7 +25,7 @@ func (c *Client) CancelWrite(ctx context.Context, id protocol.OperationID) (Writ
 	if c.changeOutbox(func(*outboxDriver) { isClosed = c.closed }); isClosed {
 		return WriteStatus{}, ErrClosed
 	}
-	call := newOutboxCall(ctx, 0)
+	call := newOutboxCall(c.excludeSignerTime(ctx), 0)
 	c.startOutboxCall(call, func() outbox.Event {
 		return outbox.Cancel{Call: call.id, OperationID: id, ReplacementID: generateOperationID(), RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}
 	})

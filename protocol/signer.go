@@ -20,6 +20,9 @@ func NewKeyFromSigner(signer crypto.Signer) (*PrivateKey, error) {
 	return key, key.Public().Validate()
 }
 
+// HasSigner reports whether k is from NewKeyFromSigner, so that a signature may take long or fail.
+func (k *PrivateKey) HasSigner() bool { return k.signer != nil }
+
 // TrySign is Sign, but returns the error of a crypto.Signer.
 func (k *PrivateKey) TrySign(message []byte) (Signature, error) {
 	if k.signer == nil {

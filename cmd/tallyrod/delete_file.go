@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -103,10 +104,19 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 	errStalled := fmt.Errorf("no deletion was receipted for %s", deletionStallTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	stallTimer := time.AfterFunc(deletionStallTimeout, func() { cancel(errStalled) })
-	defer stallTimer.Stop()
+	// The clock stands still while the client waits for its signer.
+	startedAt, earlierSignerTime, progressAt := time.Now(), c.GetSignerTime(), new(atomic.Int64)
+	readClock := func() time.Duration { return time.Since(startedAt) - (c.GetSignerTime() - earlierSignerTime) }
+	go func() {
+		for remaining := deletionStallTimeout; remaining > 0; remaining = time.Duration(progressAt.Load()) + deletionStallTimeout - readClock() {
+			if wait.Sleep(ctx, max(remaining, deletionRetryInterval)) != nil {
+				return
+			}
+		}
+		cancel(errStalled)
+	}()
 	d.reportProgress = func() {
-		stallTimer.Reset(deletionStallTimeout)
+		progressAt.Store(int64(readClock()))
 		setAwaited("the receipts of the deletions")
 	}
 	group, groupCtx := errgroup.WithContext(ctx)

@@ -50,7 +50,7 @@ func (o *Outbox) findChainable(queue *keyQueue, count int) *write {
 	if previous.task == nil && previous.link.previousID == 0 && next.ChainedVersions.isEmpty() && !queue.isDraining {
 		return nil // During an outage no chain starts behind a write whose call has failed, so the later one can still be canceled at once.
 	}
-	if next.sender != nil || next.link.previousID == previous.link.id || !next.IsQueued || !next.IsUnconditional || !o.canSign(next) ||
+	if next.sender != nil || next.link.previousID == previous.link.id || !next.IsQueued || !next.IsUnconditional || !o.canSign(next) || o.isSignerFailing() ||
 		next.Write.Version != previous.Write.Version+1 || next.KnownVersion != previous.KnownVersion ||
 		o.isForEarlierLog(next) || next.Write.RegistrationVersion != previous.Write.RegistrationVersion {
 		return nil
@@ -90,7 +90,7 @@ func (o *Outbox) prepareSend(c *call, queue *keyQueue, index int) {
 		previous := queue.pending[index-1]
 		next.sentWrite.SetPredecessor(&previous.sentWrite)
 		next.link.previousID = previous.link.id
-		o.config.Sign(&next.sentWrite)
+		o.signWrite(&next.sentWrite)
 		next.ChainedVersions.add(next.Write.Version)
 		o.markDirty(next)
 	} else if next.IsQueued {

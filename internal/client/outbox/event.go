@@ -148,6 +148,10 @@ type VersionRead struct {
 // ClockSuspended says that the monotonic clock has stood still, so every known version may be older than it shows.
 type ClockSuspended struct{}
 
+// SignerWaited says that Config.Sign has blocked for Duration during the previous event. That time is not the provider's.
+// Only a driver that signs synchronously has this event.
+type SignerWaited struct{ Duration time.Duration }
+
 // PollForcing asks which deletions need a round at the members. The effects have Rounds, and IsDone or perhaps WakeAt.
 type PollForcing struct {
 	// IsResendPaused leaves out the deletions of keys for which no call waits.

@@ -96,7 +96,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	case isOffered && f.isAcknowledged && next.MaxChainStart > 0 && (isNewlyAcknowledged || state.Version <= previous.MaxChainStart):
 		// Members also acknowledge a void copy until a confirmed head drops it. So the limit still rises, but only once in each poll interval.
 	default:
-		if o.config.Sign(next); next.Signature != (protocol.Signature{}) {
+		if o.signWrite(next); next.Signature != (protocol.Signature{}) {
 			o.recordCopy(f, next, state.Version)
 		}
 	}

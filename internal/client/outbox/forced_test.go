@@ -107,7 +107,7 @@ func TestForcingOutlastsAFailureOfTheSigner(t *testing.T) {
 		h.forceFor(5 * time.Second)
 		h.expectEqual("copies without a signature", len(h.offered), 0)
 		h.isSignerFailing = false
-		h.forceFor(time.Second)
+		h.forceFor(3 * time.Second)
 		h.expectError(h.endCall(call).Err, clienterror.ErrDeletionForced)
 	})
 }

@@ -305,7 +305,7 @@ func (o *Outbox) deferFailure(t *task, cause error) bool {
 
 // finishDeferredTask ends t once its forcing has nothing more to tell the caller.
 func (o *Outbox) finishDeferredTask(t *task) {
-	if f := t.forcing; f.isAcknowledged || f.isIdle || f.remainingRounds == 0 || !o.isForcible(f) || o.followsAnotherDeletion(f) {
+	if f := t.forcing; f.isAcknowledged || f.isIdle || f.remainingRounds == 0 || !o.isForcible(f) || o.followsAnotherDeletion(f) || (o.isSignerFailing() && f.getCopy() == nil) {
 		o.endTask(t, t.deferredCause)
 	}
 }

@@ -118,6 +118,8 @@ type Outbox struct {
 	sentCount uint64
 	// suspendedAt is the time of the latest ClockSuspended.
 	suspendedAt time.Duration
+	// signerRetryAt is when the signer may be used again after a failure.
+	signerRetryAt time.Duration
 	// forcings is in order of creation, and may have removed ones. rounds has those with a running round.
 	forcings []*forcing
 	rounds   map[protocol.OperationID]*forcing

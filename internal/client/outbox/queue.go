@@ -253,6 +253,6 @@ func (o *Outbox) signIfPossible(pending *write) {
 	if !pending.isSigned() && o.canSign(pending) && !pending.IsForcedOnly {
 		pending.Write.Predecessor, pending.Write.ChainDepth = protocol.Hash{}, 0
 		pending.Write.IsForced, pending.Write.MaxChainStart, pending.Write.ReplacedVersion = false, 0, 0
-		o.config.Sign(&pending.Write)
+		o.signWrite(&pending.Write)
 	}
 }

@@ -27,27 +27,60 @@ type timeoutContext struct {
 	context.Context
 	parent  context.Context
 	timeout time.Duration
-	timer   *time.Timer
+	// pause may be nil.
+	pause *Pause
 
 	mutex sync.Mutex
+	timer *time.Timer
+	// pauseDuration is the part of pause that the deadlines include.
+	pauseDuration time.Duration
 	// latestDeadline is what the bytes so far allow at maxTimePerByte.
 	deadline, latestDeadline time.Time
 }
 
 // WithDefaultTimeout returns a context that ends after timeout, unless parent has a deadline.
-// A large transfer of a [Call] postpones that end for as long as it makes progress.
+// A large transfer of a [Call] postpones that end for as long as it makes progress, and so does the [Pause] of parent.
 func WithDefaultTimeout(parent context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := parent.Deadline(); hasDeadline {
 		return parent, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(parent)
-	deadline, timer := time.Now().Add(timeout), time.AfterFunc(timeout, func() { cancel(context.DeadlineExceeded) })
-	return &timeoutContext{Context: ctx, parent: parent, timeout: timeout, timer: timer, deadline: deadline, latestDeadline: deadline}, func() { timer.Stop(); cancel(nil) }
+	pause, _ := parent.Value(pauseContextKey{}).(*Pause)
+	deadline := time.Now().Add(timeout)
+	c := &timeoutContext{Context: ctx, parent: parent, timeout: timeout, pause: pause, pauseDuration: pause.GetDuration(), deadline: deadline, latestDeadline: deadline}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.timer = time.AfterFunc(timeout, func() {
+		if !c.postponeTimer() {
+			cancel(context.DeadlineExceeded)
+		}
+	})
+	return c, func() { c.timer.Stop(); cancel(nil) }
+}
+
+// postponeTimer restarts the timer if the pause has moved the deadline, and reports whether it has.
+func (c *timeoutContext) postponeTimer() bool {
+	const minDelay = 10 * time.Millisecond
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	isPostponed := c.includePause() || time.Until(c.deadline) > 0
+	if isPostponed && c.Context.Err() == nil {
+		c.timer.Reset(max(time.Until(c.deadline), minDelay))
+	}
+	return isPostponed
+}
+
+// includePause moves the deadlines by the growth of the pause, and reports whether it has grown. The caller holds the mutex.
+func (c *timeoutContext) includePause() bool {
+	growth := c.pause.GetDuration() - c.pauseDuration
+	c.deadline, c.latestDeadline, c.pauseDuration = c.deadline.Add(growth), c.latestDeadline.Add(growth), c.pauseDuration+growth
+	return growth > 0
 }
 
 func (c *timeoutContext) Deadline() (time.Time, bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.includePause()
 	return c.deadline, true
 }
 
