@@ -94,6 +94,25 @@ func TestConditionalWriteOutlivesThePendingWriteThatItExpected(t *testing.T) {
 	}
 }
 
+func TestConditionalWriteIsNotSentAboveAGapAfterARestart(t *testing.T) {
+	h := newChainHarness(t)
+	h.isBlocked = true
+	h.put("key", "kept")
+	canceled := h.put("key", "canceled").Write.OperationID
+	conditional := h.newPut("key", "conditional")
+	conditional.IsConditional, conditional.ExpectedVersion = true, 3
+	call := h.submit(conditional)
+	h.poll(call)
+	h.handle(outbox.RequestFailed{Call: call, Err: errTimeout, IsRetryable: true})
+	h.withdraw(canceled)
+	h.isBlocked = false
+	h.restart()
+	h.resendFor(time.Minute)
+	h.expectError(h.put("key", "last").Err, nil)
+	h.replayReceived()
+	h.expectEqual("values", h.listValues("key"), "[first kept last]")
+}
+
 // The request of the first call also has the write of the second, and still waits for its confirmation.
 func TestCallThatEndsAfterItsWriteIsSavedSucceeds(t *testing.T) {
 	h := newChainHarness(t)

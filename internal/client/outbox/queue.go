@@ -197,7 +197,11 @@ func (o *Outbox) assignVersions(queue *keyQueue) {
 				o.markDirty(next)
 			}
 		}
-		if next.IsQueued && version != next.Write.Version && (version > next.Write.Version || !next.awaitsCondition()) {
+		if hasGap := version < next.Write.Version && next.awaitsCondition(); hasGap != next.HasGap {
+			next.HasGap = hasGap
+			o.markDirty(next)
+		}
+		if next.IsQueued && version != next.Write.Version && !next.HasGap {
 			if !next.IsUnconditional && next.Write.Version != 0 {
 				o.stopWrite(next, fmt.Errorf("%w: key %q will have version %d; expected %d", clienterror.ErrConflict, queue.key, version-1, next.Write.Version-1))
 				continue

@@ -114,6 +114,8 @@ type Record struct {
 	IsForcedOnly bool `sample:"-"`
 	// PrecedesForcedCopy says that a later deletion of the key has had a copy, so the write gets no other version and no new copy.
 	PrecedesForcedCopy bool `sample:"-"`
+	// HasGap says that the pending write which this conditional one expected is gone, so its version does not imply its KnownVersion.
+	HasGap bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -135,7 +137,7 @@ func (r *Record) codeState(c *wire.Codec) {
 	hasChainedVersions, hasCopy := !r.ChainedVersions.isEmpty(), r.ForcedCopy != nil
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
-		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy, &r.IsForcedOnly,
+		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy, &r.IsForcedOnly, &r.HasGap,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {

@@ -243,6 +243,7 @@ var tracedTests = []func(*testing.T){
 	TestWritesBeyondTheRequestLimitShareOne,
 	TestWriteBehindAFailedCallStaysUnsent,
 	TestBacklogOfEndedCallsDrainsInChains,
+	TestConditionalWriteIsNotSentAboveAGapAfterARestart,
 	TestConditionalWriteOutlivesThePendingWriteThatItExpected,
 	TestCallThatEndsAfterItsWriteIsSavedSucceeds,
 	TestConditionalAndLargeWritesAreNotChained,
