@@ -25,11 +25,12 @@ func (e Cancel) apply(o *Outbox) {
 	target := o.writesByID[e.OperationID]
 	started := &cancellation{target: target, replacementID: e.ReplacementID}
 	o.calls[e.Call] = &call{id: e.Call, requiresConfirmation: e.RequiresConfirmation, cancellation: started}
-	if target == nil {
+	switch {
+	case target == nil:
 		started.err = fmt.Errorf("%w: the outbox has no write with operation ID %x", clienterror.ErrNotFound, e.OperationID)
-	} else if target.ForcedCopy != nil && target.State == Pending {
+	case target.ForcedCopy != nil && target.State == Pending:
 		started.err = fmt.Errorf("%w: the deletion of key %q cannot be canceled, because the aggregators may hold it", target.getOutcomeError(), target.Write.Key)
-	} else if target.isActive() {
+	case target.isActive():
 		o.stopWrite(target, fmt.Errorf("%w: key %q version %d was canceled", ErrWithdrawn, target.Write.Key, target.Write.Version))
 	}
 }

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -110,61 +111,95 @@ func isSignerExcluded(offered *protocol.Write, state *protocol.KeyState, answer 
 	}) >= answer.Quorum && state.Version > 0 && (offered.MaxChainStart == 0 || state.Version <= offered.MaxChainStart)
 }
 
-// planCopy returns the copy that the deletion of f should have in state, without a signature, or nil if it must offer none.
+// planCopy returns the copy that the deletion of f should have in state, or nil if it must offer none. Its signature is not valid yet.
 func (o *Outbox) planCopy(f *forcing, state *protocol.KeyState, answer *memberAnswer) *protocol.Write {
-	own, caller, previous := f.write, f.getCaller(), f.getCopy()
-	binding := protocol.Binding{Nonce: state.WriteNonce, OriginGeneration: o.config.Log.Binding.OriginGeneration}
-	isSameLog := previous != nil && previous.Binding.Nonce == binding.Nonce
-	// Only a caller that still waits, and has not deleted the key again, lets the deletion replace any record.
-	isRunning := caller != nil && (own == nil || (own.isActive() && !own.PrecedesForcedCopy))
-	switch {
-	case state.Version == 0 || !binding.HasFormat2() || (previous == nil && (state.IsTombstone || o.followsAnotherDeletion(f))):
-		return nil
-	case own != nil && own.State == Receipted && state.Version >= own.Write.Version:
-		return nil
-	case !isRunning && !mayReplaceAfterCall(f, state, answer):
-		return nil
-	case own != nil && (own.PrecedesForcedCopy || !o.canSign(own) || (isSameLog && !own.IsUnconditional && state.Version+1 != previous.Version)):
-		if isSameLog {
-			return new(*previous)
-		}
+	if !o.mayReplaceRecord(f, state, answer) {
 		return nil
 	}
-	next := &protocol.Write{Key: f.queue.key, Tombstone: true, IsForced: true, OperationID: f.operationID, Signer: o.config.Signer, Binding: binding}
-	if isSameLog {
-		next.Version, next.Binding, next.RegistrationVersion = previous.Version, previous.Binding, previous.RegistrationVersion
-	} else if own != nil {
-		next.Version, next.RegistrationVersion = previous.GetVersion(), own.Write.RegistrationVersion
+	own, current := f.write, f.findCopy(state.WriteNonce)
+	expected, isConditional := f.getExpectedVersion()
+	if own != nil && (own.PrecedesForcedCopy || !o.canSign(own) || (isConditional && state.Version != expected)) {
+		if current == nil {
+			return nil
+		}
+		return new(*current)
+	}
+	switch next := o.newCopy(f, state); {
+	case next.RegistrationVersion == 0 && !o.config.IsOwner, isConditional && !f.mayForceCondition(state.Version, expected):
+		return nil
+	case isConditional: // This copy skips no version, so it replaces only the expected one.
+		next.Version, next.MaxChainStart = expected+1, expected+1
+		return next
+	default:
+		next.Version = cmp.Or(f.getCopy().GetVersion(), f.selectVersion(state.Version, answer.VersionSkip))
+		next.MaxChainStart = min(f.selectLimit(state, answer), next.Version-1)
+		return next
+	}
+}
+
+// mayReplaceRecord reports whether the deletion of f needs a copy in state, and may offer one.
+func (o *Outbox) mayReplaceRecord(f *forcing, state *protocol.KeyState, answer *memberAnswer) bool {
+	switch own := f.write; {
+	case state.Version == 0 || !(protocol.Binding{Nonce: state.WriteNonce}).HasFormat2():
+		return false
+	case f.getCopy() == nil && (state.IsTombstone || o.followsAnotherDeletion(f)):
+		return false
+	case own != nil && own.State == Receipted && state.Version >= own.Write.Version:
+		return false
+	}
+	return f.isRunning() || mayReplaceAfterCall(f, state, answer)
+}
+
+// isRunning reports whether the deletion may replace any record, because its caller still waits and has not deleted the key again.
+func (f *forcing) isRunning() bool {
+	return f.getCaller() != nil && (f.write == nil || (f.write.isActive() && !f.write.PrecedesForcedCopy))
+}
+
+// findCopy returns the deletion's copy if that is for the log with writeNonce, and otherwise nil.
+func (f *forcing) findCopy(writeNonce uint64) *protocol.Write {
+	if forced := f.getCopy(); forced != nil && forced.Binding.Nonce == writeNonce {
+		return forced
+	}
+	return nil
+}
+
+// newCopy returns a copy without a version or a limit. Only a waiting caller moves it to a later registration.
+func (o *Outbox) newCopy(f *forcing, state *protocol.KeyState) *protocol.Write {
+	next := &protocol.Write{Key: f.queue.key, Tombstone: true, IsForced: true, OperationID: f.operationID, Signer: o.config.Signer}
+	next.Binding = protocol.Binding{Nonce: state.WriteNonce, OriginGeneration: o.config.Log.Binding.OriginGeneration}
+	if current := f.findCopy(state.WriteNonce); current != nil {
+		next.Binding, next.RegistrationVersion = current.Binding, current.RegistrationVersion
+	} else if f.write != nil {
+		next.RegistrationVersion = f.write.Write.RegistrationVersion
 	}
 	if o.config.IsOwner {
 		next.RegistrationVersion = 0
-	} else if isRunning {
-		if next.RegistrationVersion = max(next.RegistrationVersion, state.RegistrationVersion); next.RegistrationVersion == 0 {
-			return nil
-		}
+	} else if f.isRunning() {
+		next.RegistrationVersion = max(next.RegistrationVersion, state.RegistrationVersion)
 	}
-	if expected, isConditional := f.getExpectedVersion(); isConditional {
-		// This copy skips no version, so it replaces only the expected one. It would not make an earlier copy void either.
-		if earlier := f.queue.findUnresolvedCopy(); state.Version != expected || (earlier != nil && previous == nil) || f.queue.version > expected || (own == nil && (len(f.queue.pending) > 0 || f.queue.waiting[0] != caller)) {
-			return nil
-		}
-		next.Version, next.MaxChainStart = expected+1, expected+1
-		return next
-	}
-	if next.Version == 0 {
-		next.Version = f.selectVersion(state.Version, answer.VersionSkip)
-	}
-	// A copy without a limit that reached no member could stay valid for ever. So it follows one with a limit, which the members have seen.
-	switch {
-	case own == nil:
-		next.MaxChainStart = state.Version + 1
-	case !isSameLog:
-		next.MaxChainStart = raiseLimit(own, 0, isRunning, state.Version, answer)
-	case !own.hasUnlimitedCopy() && (!own.IsForcedOnly || !isRunning || answer.round.Copy == nil):
-		next.MaxChainStart = raiseLimit(own, previous.MaxChainStart, isRunning, state.Version, answer)
-	}
-	next.MaxChainStart = min(next.MaxChainStart, next.Version-1)
 	return next
+}
+
+// mayForceCondition reports whether the condition of f holds. Its copy would not make an earlier one void, so it waits for that.
+func (f *forcing) mayForceCondition(claimedVersion, expected uint64) bool {
+	queue := f.queue
+	return claimedVersion == expected && queue.version <= expected && (f.getCopy() != nil || queue.findUnresolvedCopy() == nil) &&
+		(f.write != nil || (len(queue.pending) == 0 && queue.waiting[0] == f.task))
+}
+
+// selectLimit returns the MaxChainStart of an unconditional copy. One without a limit
+// that reached no member could stay valid for ever, so it follows one with a limit that the members have seen.
+func (f *forcing) selectLimit(state *protocol.KeyState, answer *memberAnswer) uint64 {
+	switch own, current := f.write, f.findCopy(state.WriteNonce); {
+	case own == nil:
+		return state.Version + 1
+	case current == nil:
+		return raiseLimit(own, 0, f.isRunning(), state.Version, answer)
+	case own.hasUnlimitedCopy() || (own.IsForcedOnly && f.isRunning() && answer.round.Copy != nil):
+		return 0
+	default:
+		return raiseLimit(own, current.MaxChainStart, f.isRunning(), state.Version, answer)
+	}
 }
 
 // getExpectedVersion returns the only version that a conditional deletion may replace.

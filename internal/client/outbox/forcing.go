@@ -79,7 +79,7 @@ func (o *Outbox) isForcible(f *forcing) bool {
 
 func (o *Outbox) needsForcing(own *write) bool {
 	switch {
-	case own.isRemoved || !(own.State == Pending || own.awaitsConfirmation()):
+	case own.isRemoved || (own.State != Pending && !own.awaitsConfirmation()):
 		return false
 	case own.ForcedCopy != nil:
 		return true

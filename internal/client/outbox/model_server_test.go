@@ -68,6 +68,22 @@ func (m *model) applyWrite(write protocol.Write) {
 	m.requiref(write.Binding == m.getLog().Binding, "write %d was in no earlier log, but a lost write may replace it", applied.number)
 	m.requiref(applied.applied == nil, "write %d applies twice", applied.number)
 	m.requiref(!applied.isRefused, "write %d applies, although it was reported as failed", applied.number)
+	m.checkReplacedWrites(applied, &write)
+	if applied.isReplacement {
+		previous := append([]protocol.Write{{}}, m.log[write.Key]...)[write.Version-1]
+		m.requiref(write.ValueHash == previous.ValueHash, "replacement %d changes the value", applied.number)
+	}
+	applied.applied = &write
+	m.appendWrite(write)
+	// A deletion takes the version of a put that it expects, if that is withdrawn for lack of space.
+	isReleased := m.hasLowDisks && write.Tombstone && slices.ContainsFunc(m.operations[:applied.number], func(put *operation) bool {
+		return put.Key == write.Key && put.blocksDeletion
+	})
+	m.requiref(!applied.IsConditional || write.GetPreviousVersion() == applied.ExpectedVersion || isReleased, "write %d ignores its condition", applied.number)
+}
+
+// checkReplacedWrites requires that write follows only the client's earlier writes, and those that overlap its call.
+func (m *model) checkReplacedWrites(applied *operation, write *protocol.Write) {
 	// A copy may replace the writes that are concurrent with its way to the log, so the client's later writes follow them too.
 	coveredVersion, concurrentVersion := applied.lastVersion, write.Version
 	for _, earlier := range m.log[write.Key] {
@@ -87,17 +103,6 @@ func (m *model) applyWrite(write protocol.Write) {
 				"write %d replaces version %d, which another client wrote after its call", applied.number, earlier.Version)
 		}
 	}
-	if applied.isReplacement {
-		previous := append([]protocol.Write{{}}, m.log[write.Key]...)[write.Version-1]
-		m.requiref(write.ValueHash == previous.ValueHash, "replacement %d changes the value", applied.number)
-	}
-	applied.applied = &write
-	m.appendWrite(write)
-	// A deletion takes the version of a put that it expects, if that is withdrawn for lack of space.
-	isReleased := m.hasLowDisks && write.Tombstone && slices.ContainsFunc(m.operations[:applied.number], func(put *operation) bool {
-		return put.Key == write.Key && put.blocksDeletion
-	})
-	m.requiref(!applied.IsConditional || write.GetPreviousVersion() == applied.ExpectedVersion || isReleased, "write %d ignores its condition", applied.number)
 }
 
 func (m *model) serveRead(call *modelCall, request *outbox.Request) {

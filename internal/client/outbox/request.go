@@ -137,11 +137,12 @@ func (o *Outbox) startRead(c *call, tasks []*task) bool {
 	var readers []*task
 	read := Request{Kind: Read, IsOptional: true}
 	for _, t := range tasks {
-		if t.lacksExpectedVersion() {
+		switch {
+		case t.lacksExpectedVersion():
 			readers, read.IsOptional = append(readers, t), false
-		} else if t.isUnsent() && !t.hasRead && !o.isVersionFresh(t.Key) {
+		case t.isUnsent() && !t.hasRead && !o.isVersionFresh(t.Key):
 			readers = append(readers, t)
-		} else if o.isNext(t) && o.needsRead(t) {
+		case o.isNext(t) && o.needsRead(t):
 			readers, read.IsOptional = append(readers, t), false
 			if _, isRegistered := o.findRegistration(t.Key); !isRegistered {
 				read.addRegistrationKey(t.Key)

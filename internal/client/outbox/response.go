@@ -240,7 +240,7 @@ func (o *Outbox) examineRefusal(queue *keyQueue, refused *write, found *inspecti
 	case found.isRevoked(refused):
 		refused.IsQueued = true
 		o.stopWrite(refused, fmt.Errorf("%w: the publisher's registration changed before key %q version %d was applied", clienterror.ErrUnauthorized, signed.Key, signed.Version))
-	case o.isForEarlierLog(refused) && keyVersion == signed.GetPreviousVersion() && (!signed.IsForced || !refused.PrecedesForcedCopy):
+	case o.isForEarlierLog(refused) && refused.canFollow(keyVersion):
 		o.rebindWrite(queue, refused, found.record)
 	case o.isForEarlierLog(refused) && refused.canRetry(): // The migration has lost the known version, and the caller cannot wait for its return.
 		o.reopenWrite(refused, keyVersion, o.config.Log.Binding)

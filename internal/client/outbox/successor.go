@@ -98,6 +98,11 @@ func (o *Outbox) hasWritesToRebind(key string) bool {
 	return queue != nil && slices.ContainsFunc(queue.pending, o.isForEarlierLog)
 }
 
+// canFollow reports whether the write may be signed again directly above keyVersion. A lost copy then takes its ordinary form.
+func (w *write) canFollow(keyVersion uint64) bool {
+	return keyVersion == w.Write.GetPreviousVersion() && (!w.Write.IsForced || !w.PrecedesForcedCopy)
+}
+
 // rebindWrite signs the first pending write of queue, which is for an earlier log, for the current one. record has the
 // preceding version. If it is another client's and has a later origin, the write was made without knowing it, and must not replace it.
 func (o *Outbox) rebindWrite(queue *keyQueue, first *write, record *protocol.Write) {
