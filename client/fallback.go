@@ -11,7 +11,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// Fallback selects who answers reads while the provider is silent, unconfirmed or convicted.
+// Fallback selects who answers reads while the provider is silent, refuses, is unconfirmed or is convicted.
 type Fallback string
 
 // Fallbacks.
@@ -107,8 +107,9 @@ func (c *Client) readItems(ctx context.Context, queries []protocol.KeyQuery, ite
 	var memberErr error
 	for {
 		providerErr := c.readUntilOutage(ctx, queries, items)
-		isProviderFailure := errors.Is(providerErr, ErrUnavailable) || errors.Is(providerErr, ErrViolation) || errors.Is(providerErr, ErrRejected)
-		if !isProviderFailure || ctx.Err() != nil {
+		// No answer of the provider is final, except that the caller splits a large read for which it names a size limit.
+		isSplit := protocol.HasCode(providerErr, protocol.CodeTooLarge) && len(queries) > protocol.MaxReadKeys
+		if providerErr == nil || isSplit || errors.Is(providerErr, ErrClosed) || errors.Is(providerErr, ErrInvalid) || ctx.Err() != nil {
 			return providerErr
 		}
 		c.probeProvider(queries[0].Key)

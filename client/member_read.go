@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -38,16 +37,20 @@ type memberBatch struct {
 	queries []protocol.KeyQuery
 	// bounds has the index of each read's first query.
 	bounds []int
+	// hasSample says that a read of changing records has joined, so every member sends small values.
+	hasSample bool
 	// The fields below are set before done is closed.
 	done      chan struct{}
 	cosigners *protocol.Cosigners
 	members   []*routing.Node
 	responses []*protocol.MemberReadResponse
-	err       error
+	// memberIndexes maps each response to the index of its member in the group.
+	memberIndexes sync.Map
+	err           error
 }
 
 // joinMemberBatch returns a batch that is sent after the call, and the index of queries in it.
-func (c *Client) joinMemberBatch(queries []protocol.KeyQuery) (*memberBatch, int) {
+func (c *Client) joinMemberBatch(queries []protocol.KeyQuery, isSample bool) (*memberBatch, int) {
 	b := &c.memberBatcher
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -66,6 +69,7 @@ func (c *Client) joinMemberBatch(queries []protocol.KeyQuery) (*memberBatch, int
 	}
 	begin := len(b.next.queries)
 	b.next.queries, b.next.bounds = append(b.next.queries, queries...), append(b.next.bounds, begin)
+	b.next.hasSample = b.next.hasSample || isSample
 	return b.next, begin
 }
 
@@ -88,12 +92,15 @@ func (c *Client) sendMemberBatch(batch *memberBatch) error {
 			request, response := &protocol.MemberReadRequest{Nonce: nonce, Queries: batch.queries}, new(protocol.MemberReadResponse)
 			if member == batch.members[0] {
 				request.MaxValueBytes = memberBatchValueBytes
+			} else if batch.hasSample {
+				request.MaxValueBytes = sampledValueBytes
 			}
 			if err := member.CallWire(ctx, protocol.RouteMemberRead, wire.Encode(request), response); err != nil {
 				return nil, routing.MarkFinal(err) // The caller repeats the whole read.
 			} else if err := batch.cosigners.VerifyMemberRead(request, slices.Index(members, member), response); err != nil {
 				return nil, routing.MarkFinal(err)
 			}
+			batch.memberIndexes.Store(response, slices.Index(members, member))
 			return response, nil
 		},
 	}.Run(ctx)
@@ -136,20 +143,9 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	c.network.status.prefetch(&c.affinity)
 	log := c.network.current.Load()
 	queries = log.status.Load().ClearAmbiguousVersions(queries)
-	batch, begin := c.joinMemberBatch(queries)
-	select {
-	case <-batch.done:
-	case <-c.closing:
-		return ErrClosed
-	case <-ctx.Done():
-		return errors.New("the aggregators have not answered")
-	}
-	if err := batch.findPendingDeletion(batch.responses, begin, begin+len(queries)); err != nil || batch.err != nil {
-		return errors.Join(err, batch.err)
-	}
-	quorum := batch.cosigners.FindReadQuorum(batch.responses, begin, begin+len(queries))
-	if quorum == nil {
-		return fmt.Errorf("fewer than %d aggregators have the same record on one branch", batch.cosigners.Group.Quorum())
+	batch, quorum, err := c.collectMemberQuorum(ctx, queries)
+	if err != nil {
+		return err
 	}
 	if err := c.network.status.awaitRecent(ctx); err != nil {
 		return err
@@ -161,7 +157,7 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	}
 	valueByteCount := 0
 	for index, query := range queries {
-		agreed, err := c.findMemberRecord(ctx, log, quorum, begin+index, query.Key)
+		agreed, err := c.findMemberRecord(ctx, log, quorum, index, query.Key)
 		if err == nil && !query.OmitsValue(agreed.Record) && agreed.Value == nil && agreed.Record.ValueHash != protocol.HashBytes(nil) {
 			agreed.Value, err = c.network.fetchMemberValue(ctx, batch.members, agreed.Record)
 		}
@@ -187,7 +183,7 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 func (n *Network) fetchMemberValue(ctx context.Context, members []*routing.Node, record *protocol.Write) (protocol.Bytes, error) {
 	request := wire.Encode(&protocol.MemberReadRequest{Queries: []protocol.KeyQuery{{Key: record.Key}}, MaxValueBytes: protocol.MaxValueBytes})
 	return routing.Call[protocol.Bytes]{
-		Nodes: routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip,
+		Nodes: routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip, WitnessCount: (len(members)-1)/3 + 1,
 		Attempt: func(ctx context.Context, member *routing.Node) (protocol.Bytes, error) {
 			var response protocol.MemberReadResponse
 			if err := member.CallWire(ctx, protocol.RouteMemberRead, request, &response); err != nil {

@@ -80,7 +80,7 @@ func (c *Client) findMemberRecord(ctx context.Context, log *auditedLog, quorum [
 
 // readMemberRecords returns the records of owner policies on which a quorum of the aggregators agrees.
 func (c *Client) readMemberRecords(ctx context.Context, log *auditedLog, queries []protocol.KeyQuery) (records []*protocol.Write, err error) {
-	batch, begin := c.joinMemberBatch(queries)
+	batch, begin := c.joinMemberBatch(queries, false)
 	select {
 	case <-batch.done:
 	case <-ctx.Done():

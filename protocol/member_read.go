@@ -110,9 +110,7 @@ func (g *Cosigners) VerifyMemberRead(request *MemberReadRequest, member int, res
 func (g *Cosigners) FindReadQuorum(responses []*MemberReadResponse, begin, end int) []*MemberReadResponse {
 	for _, candidate := range responses {
 		agreeing := slices.DeleteFunc(slices.Clone(responses), func(other *MemberReadResponse) bool {
-			return !slices.EqualFunc(candidate.Claims[begin:end], other.Claims[begin:end], func(left, right RecordClaim) bool {
-				return left.Kind == ClaimCurrent && right.Kind == ClaimCurrent && left.RecordHash == right.RecordHash
-			})
+			return !slices.EqualFunc(candidate.Claims[begin:end], other.Claims[begin:end], isSameRecord)
 		})
 		isQuorum := len(agreeing) >= g.Group.Quorum()
 		for index := begin; index < end && isQuorum; index++ {
@@ -123,6 +121,30 @@ func (g *Cosigners) FindReadQuorum(responses []*MemberReadResponse, begin, end i
 		}
 	}
 	return nil
+}
+
+// FindQuorumAcrossRounds is FindReadQuorum for all keys, and for each member's responses to several rounds of one read, oldest first.
+// Members need not have a record at the same time: it misses no confirmed write if each of them had it at some time during the read.
+func (g *Cosigners) FindQuorumAcrossRounds(responsesByMember [][]*MemberReadResponse) []*MemberReadResponse {
+	for _, candidate := range slices.Concat(responsesByMember...) {
+		var agreeing []*MemberReadResponse
+		for _, responses := range responsesByMember {
+			for _, other := range slices.Backward(responses) {
+				if slices.EqualFunc(candidate.Claims, other.Claims, isSameRecord) {
+					agreeing = append(agreeing, other)
+					break
+				}
+			}
+		}
+		if quorum := g.FindReadQuorum(agreeing, 0, len(candidate.Claims)); quorum != nil {
+			return quorum
+		}
+	}
+	return nil
+}
+
+func isSameRecord(left, right RecordClaim) bool {
+	return left.Kind == ClaimCurrent && right.Kind == ClaimCurrent && left.RecordHash == right.RecordHash
 }
 
 // hasCommonAnchor reports whether 2f+1 members have the record on one branch. The provider can propose one write on several.

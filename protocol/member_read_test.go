@@ -41,6 +41,29 @@ func TestReadQuorumNeedsOneRecordOnOneBranch(t *testing.T) {
 	}
 }
 
+func TestReadQuorumSpansRoundsButCountsEachMemberOnce(t *testing.T) {
+	cosigners := protocol.Cosigners{Group: make(protocol.AggregatorGroup, 4)}
+	findRecord := func(recordsByMember ...[]byte) byte {
+		responsesByMember := make([][]*protocol.MemberReadResponse, len(recordsByMember))
+		for member, records := range recordsByMember {
+			for _, record := range records {
+				claims := []protocol.RecordClaim{{Kind: protocol.ClaimCurrent, RecordHash: protocol.Hash{record}}}
+				responsesByMember[member] = append(responsesByMember[member], &protocol.MemberReadResponse{Claims: claims})
+			}
+		}
+		if quorum := cosigners.FindQuorumAcrossRounds(responsesByMember); quorum != nil {
+			return quorum[0].Claims[0].RecordHash[0]
+		}
+		return 0
+	}
+	if record := findRecord([]byte{1, 2, 3}, []byte{2, 3, 4}, []byte{3, 4, 5}, nil); record != 3 {
+		t.Errorf("three members have agreed on record %d; expected 3", record)
+	}
+	if record := findRecord([]byte{1, 1, 1}, []byte{1, 2}, []byte{2, 3}, nil); record != 0 {
+		t.Errorf("two members have agreed on record %d; expected no quorum", record)
+	}
+}
+
 func TestMemberReadBindsItsRequest(t *testing.T) {
 	key := protocol.GenerateKey()
 	cosigners := protocol.Cosigners{Log: protocol.NewLog(protocol.LogDescriptor{}, nil), Group: protocol.AggregatorGroup{{PublicKey: key.Public()}, {PublicKey: protocol.GenerateKey().Public()}}}

@@ -1,17 +1,20 @@
 // Reads without the provider, against real aggregators.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, type Item, MemoryStore } from "../src/index.js";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, type Item, MemoryStore, type Transport, type TransportRequest } from "../src/index.js";
+import { sendWithNode } from "../src/node.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
-import { findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
-import { decodeValue, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
+import { findQuorumAcrossRounds, findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
+import { decodeValue, failRequest, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
 
+const isServerRequest = ({ url }: TransportRequest) => devnet.genesis.log.servers.some((server) => url.startsWith(server.url));
 const summarize = (item: Item) => [item.version, decodeValue(item.value), item.fromAggregators, item.confirmed];
 
 test("a quorum needs one record on one branch", () => {
@@ -79,6 +82,42 @@ test("a read outlasts a provider that answers probes and withholds the value", a
   });
   const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
   assert.ok((await reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })).fromAggregators);
+});
+
+for (const status of [400, 403, 404, 410, 413]) {
+  test(`a read outlasts a provider that answers with status ${status}`, async (context) => {
+    const transport: Transport = (request) => (isServerRequest(request) ? Promise.resolve({ status, body: [] }) : sendWithNode(request));
+    const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+    assert.deepEqual(summarize(await reader.get("demo/absent", { signal: context.signal })), [0, undefined, true, true]);
+  });
+}
+
+test("a quorum may have its record in different rounds, but counts each member once", () => {
+  const listResponses = (...recordHashes: string[]) =>
+    recordHashes.map((recordHash) => ({ claims: [{ kind: "current" as const, recordHash, anchor: { size: 0, root: ZERO_HASH } }] }));
+  const findRecord = (...members: string[][]) =>
+    findQuorumAcrossRounds(
+      members.map((hashes) => listResponses(...hashes)),
+      3,
+    )?.[0]?.claims[0]?.recordHash;
+  assert.equal(findRecord(["01", "02", "03"], ["02", "03", "04"], ["03", "04", "05"], []), "03");
+  assert.equal(findRecord(["01", "01", "01"], ["01", "02"], ["02", "03"], []), undefined);
+});
+
+test("a read returns a value although its key changes during every round", async (context) => {
+  const [key, members] = ["demo/hot", getElement(devnet.genesis.log.aggregatorGroups, 0)];
+  const writer = await openTestClient(context, devnet, { confirmation: "require" });
+  await writer.put(key, "value");
+  // The last member is down, and the third answers after a write that the first two have missed.
+  const transport = interceptRequests(async (request, forward) => {
+    const member = members.findIndex(({ url }) => request.url === `${url}/v1/member-read`);
+    if (isServerRequest(request) || member === 3) return failRequest();
+    if (member === 2) await sleep(100).then(() => writer.put(key, "value"));
+    return forward();
+  });
+  const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+  const { value, fromAggregators } = await reader.get(key, { signal: AbortSignal.timeout(30_000) });
+  assert.deepEqual([decodeValue(value), fromAggregators], ["value", true]);
 });
 
 test("an unknown fallback is refused", async () => {

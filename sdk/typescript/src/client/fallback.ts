@@ -2,6 +2,7 @@ import { runDetached, Scope } from "../concurrency/scope.js";
 import { shareCall } from "../concurrency/shared-call.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
+import { MAX_READ_KEYS } from "../protocol/observation.js";
 import { ANY_VERSION, type KeyQuery } from "../protocol/receipt.js";
 import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
@@ -50,7 +51,9 @@ export class FallbackReader {
       try {
         return await this.#readUntilOutage(call, queries, startProbe);
       } catch (error) {
-        if (isAborted() || !(["unavailable", "violation", "rejected"] as const).some((code) => hasCode(error, code))) throw error;
+        // No answer of the provider is final, except that the caller splits a large read for which it names a size limit.
+        const isSplit = getHttpStatus(error) === TOO_LARGE_STATUS && queries.length > MAX_READ_KEYS;
+        if (isAborted() || isSplit || hasCode(error, "invalid")) throw error;
         providerError = error;
       }
       startProbe();

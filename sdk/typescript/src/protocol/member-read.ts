@@ -31,15 +31,32 @@ export type MemberReadResponse = Infer<typeof MemberReadResponse>;
 
 /** Returns `quorum` or more of the verified `responses` of distinct members that have the same records, each on one branch. */
 export function findReadQuorum<T extends { claims: RecordClaim[] }>(responses: T[], quorum: number): T[] | undefined {
-  const listAgreeing = (candidate: T) =>
-    responses.filter(({ claims }) =>
-      claims.every((claim, index) => isCurrent(claim) && claim.recordHash === candidate.claims[index]?.recordHash),
-    );
+  const listAgreeing = (candidate: T) => responses.filter((other) => hasSameRecords(other, candidate));
   const hasCommonAnchor = (agreeing: T[], index: number) => {
     const anchors = agreeing.map(({ claims }) => getElement(claims, index).anchor);
     return anchors.some((anchor) => anchors.filter((other) => other.size === 0 || isSameHead(other, anchor)).length >= quorum);
   };
   return responses.map(listAgreeing).find((agreeing) => agreeing[0]?.claims.every((_, index) => hasCommonAnchor(agreeing, index)));
+}
+
+/**
+ * Is {@link findReadQuorum} for each member's responses to several rounds of one read, oldest first. Members need not have
+ * a record at the same time: it misses no confirmed write if each of them had it at some time during the read.
+ */
+export function findQuorumAcrossRounds<T extends { claims: RecordClaim[] }>(responsesByMember: T[][], quorum: number): T[] | undefined {
+  for (const candidate of responsesByMember.flat()) {
+    const agreeing = responsesByMember.flatMap((responses) => responses.findLast((other) => hasSameRecords(other, candidate)) ?? []);
+    const found = findReadQuorum(agreeing, quorum);
+    if (found) return found;
+  }
+  return undefined;
+}
+
+/** Reports whether two responses vouch for the same records. */
+function hasSameRecords(first: { claims: RecordClaim[] }, second: { claims: RecordClaim[] }): boolean {
+  return first.claims.every(
+    (claim, index) => isCurrent(claim) && second.claims[index]?.kind === "current" && claim.recordHash === second.claims[index].recordHash,
+  );
 }
 
 /** Returns the record at `index` of a result of {@link findReadQuorum}, and its value if a member has sent that. */
