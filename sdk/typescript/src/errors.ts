@@ -16,7 +16,7 @@ export type ErrorCode =
   | "violation"
   /** Most nodes refused the request, and would refuse it again. A refusal is unsigned and proves nothing. */
   | "refused"
-  /** Too few nodes answered before the timeout or the abort, or a response lacks its confirmation. A later call may succeed. */
+  /** Too few nodes answered before the timeout or the abort, a response lacks its confirmation, or the store or the signer has failed. A later call may succeed. */
   | "unavailable"
   /** The client has stopped sending the write, which was canceled, is too large or lacks space. A server that received it may still apply it. */
   | "withdrawn"
@@ -31,7 +31,7 @@ export type ErrorCode =
   /** The client is closed. */
   | "closed";
 
-/** The error of every operation, except that the error of a failing store or signer passes through. */
+/** The error of every operation. That of a failing store or signer is its `cause`. */
 export class TallyrodError extends Error {
   override readonly name = "TallyrodError";
 
@@ -54,9 +54,21 @@ export function createInvalidError(subject: string, cause: unknown): TallyrodErr
   return new TallyrodError("invalid", `${subject}: ${describeError(cause)}`, { cause });
 }
 
+function describeType(value: unknown): string {
+  return value === null || value === undefined ? String(value) : `of type ${typeof value}`;
+}
+
+/** Throws an `invalid` error unless `isValid` holds for `value`, the argument `name`. `expected` describes its type. */
+export function checkType(isValid: boolean, name: string, value: unknown, expected: string): void {
+  if (!isValid) throw new TallyrodError("invalid", `${name} is ${describeType(value)}; expected ${expected}`);
+}
+
 /** Throws an `invalid` error unless `value`, the argument `name`, is an integer from `minimum` to `maximum`. */
 export function checkInteger(name: string, value: number, minimum: number, maximum = Number.MAX_SAFE_INTEGER - 1): void {
   if (!Number.isInteger(value) || value < minimum || value > maximum) {
-    throw new TallyrodError("invalid", `${name} is ${value}; expected an integer from ${minimum} to ${maximum}`);
+    throw new TallyrodError(
+      "invalid",
+      `${name} is ${typeof value === "number" ? value : describeType(value)}; expected an integer from ${minimum} to ${maximum}`,
+    );
   }
 }

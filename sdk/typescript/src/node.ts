@@ -1,9 +1,9 @@
 import { readFile } from "node:fs/promises";
 import { Client } from "./client/client.js";
 import type { ClientOptions } from "./client/options.js";
-import { createInvalidError } from "./errors.js";
+import { checkType, createInvalidError } from "./errors.js";
 import { BoundedMap } from "./protocol/bounded-map.js";
-import { isFulfilled, tryCall } from "./protocol/check.js";
+import { isFulfilled, isObject, tryCall } from "./protocol/check.js";
 import { bytes, decode, encode, list, string, struct, versioned } from "./protocol/codec.js";
 import { createNodeTransport, MAX_NODE_COUNT, sendWithNode } from "./routing/node-transport.js";
 import type { SessionCache } from "./routing/transport.js";
@@ -30,7 +30,9 @@ function readText(optionName: string, path: string): Promise<string> {
 }
 
 /** Returns a client with a durable store that also keeps its TLS sessions for the next client. */
-export async function openClient({ genesisFile, stateDirectory, keyFile, ...options }: NodeClientOptions): Promise<Client> {
+export async function openClient(nodeOptions: NodeClientOptions): Promise<Client> {
+  checkType(isObject(nodeOptions), "options", nodeOptions, "an object");
+  const { genesisFile, stateDirectory, keyFile, ...options } = nodeOptions;
   const genesis = parseGenesis(await readText("genesisFile", genesisFile));
   const signer = keyFile === undefined ? undefined : await importSigner(await readText("keyFile", keyFile));
   const store = await openDirectoryStore(stateDirectory);

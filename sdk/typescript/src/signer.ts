@@ -1,7 +1,8 @@
-import { createInvalidError } from "./errors.js";
+import { createInvalidError, TallyrodError } from "./errors.js";
 import { bytesToHex, type Hex, parseLatin1 } from "./protocol/bytes.js";
-import { check } from "./protocol/check.js";
+import { check, describeError } from "./protocol/check.js";
 import type { Log } from "./protocol/log.js";
+import { verifySignature } from "./protocol/signature.js";
 import type { UnsignedWrite, Write } from "./protocol/write.js";
 
 /** Signs writes with a publisher's or the owner's Ed25519 key. */
@@ -35,6 +36,24 @@ export async function importSigner(pem: string): Promise<Signer> {
   } catch (error) {
     throw createInvalidError("Ed25519 signing key", error);
   }
+}
+
+/** Returns `signer` with errors that have a code. It refuses an invalid signature, with which a stored write would block its key. */
+export function wrapSignerErrors(signer: Signer): Signer {
+  const { publicKey } = signer;
+  const sign = async (message: Uint8Array<ArrayBuffer>) => {
+    try {
+      const signature = await signer.sign(message.slice());
+      check(
+        signature.length === 64 && (await verifySignature(publicKey, message, bytesToHex(signature))),
+        "it returned an invalid signature",
+      );
+      return signature;
+    } catch (cause) {
+      throw new TallyrodError("unavailable", `the signer of key ${publicKey} has failed: ${describeError(cause)}`, { cause });
+    }
+  };
+  return { publicKey, sign };
 }
 
 /** Returns `write` with the signature of `signer` for the directory of `log`. It keeps its binding. */

@@ -107,8 +107,13 @@ test("a page keeps its session when the browser closes and evicts its database",
 });
 
 /** Ends a page that has written a key, clears `storageTypes`, and returns the error codes that each of two later clients reports. */
-async function listCodesAfterEviction(context: TestContext, storageTypes: string, state: "pending" | "saved"): Promise<string[][]> {
-  const profile = await openProfile(context, `evicted-${storageTypes.length}-${state}`);
+async function listCodesAfterEviction(
+  context: TestContext,
+  storageTypes: string,
+  state: "pending" | "saved",
+  isRecreated = false,
+): Promise<string[][]> {
+  const profile = await openProfile(context, `evicted-${storageTypes.length}-${state}-${isRecreated}`);
   const [writer, nextPage] = [await browser.openTab(profile), await browser.openTab(profile)];
   await openPageClient(writer, { genesisText, pem });
   if (state === "saved") await writer.evaluate(async () => client.waitForWrite(await client.put("demo/evicted", "value"), "saved"));
@@ -122,6 +127,11 @@ async function listCodesAfterEviction(context: TestContext, storageTypes: string
   await (
     await profile.newCDPSession(nextPage)
   ).send("Storage.clearDataForOrigin", { origin: new URL(nextPage.url()).origin, storageTypes });
+  if (isRecreated)
+    await nextPage.evaluate(
+      async (text) => (await tallyrod.openIndexedDbStore(`tallyrod/${tallyrod.parseGenesis(text).id}`)).close(),
+      genesisText,
+    );
   return nextPage.evaluate(async (text) => {
     const codes: string[][] = [[], []];
     for (const reported of codes) {
@@ -138,6 +148,10 @@ test("the next page reports unsaved writes that were evicted while no page was o
   assert.deepEqual(await listCodesAfterEviction(context, storageTypes, "saved"), [[], []]);
 });
 
+test("an eviction is reported although another tab has created the database again", { timeout }, async (context) => {
+  assert.deepEqual(await listCodesAfterEviction(context, "indexeddb", "pending", true), [["not_found"], []]);
+});
+
 test("a client starts anew if its storage was cleared together with the cookies", { timeout }, async (context) => {
   assert.deepEqual(await listCodesAfterEviction(context, "all", "pending"), [[], []]);
 });
@@ -150,9 +164,8 @@ test("a cross-site frame sets and removes the eviction cookie", { timeout }, asy
   const frame = page.frame({ url: frameUrl });
   assert.ok(frame);
   await frame.addScriptTag({ content: new TextDecoder().decode(await buildBundle("../src/store/eviction-marker.ts", "marker")) });
-  for (const isSet of [true, false]) {
-    assert.equal(await frame.evaluate(`marker.setEvictionMarker("name", ${String(isSet)}), marker.hasEvictionMarker("name")`), isSet);
-  }
+  for (const id of ["1", "2", ""])
+    assert.equal(await frame.evaluate(`marker.setEvictionMarker("name", "${id}"), marker.readEvictionMarker("name")`), id);
 });
 
 test("a tab that shows a dialog during a transaction blocks no other tab", { timeout }, async (context) => {

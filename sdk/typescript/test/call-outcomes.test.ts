@@ -1,12 +1,12 @@
 // What a write call reports if its store, its confirmation or its argument is unusual.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { MemoryStore, type Store, type Transport, type WriteStatus } from "../src/index.js";
-import { sendWithNode } from "../src/node.js";
+import { Client, MemoryStore, type Signer, type Store, type Transport, type WriteStatus } from "../src/index.js";
+import { openClient, openDirectoryStore, sendWithNode } from "../src/node.js";
 import { concatBytes } from "../src/protocol/bytes.js";
 import { catchUnknownOutcome, failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
 import { copyStore } from "./copy-store.js";
-import { Devnet, waitUntil } from "./devnet.js";
+import { Devnet, runProgram, waitUntil } from "./devnet.js";
 import { sleep } from "./virtual-time.js";
 
 const devnet = await Devnet.start("--plaintext");
@@ -37,6 +37,81 @@ test("waitForWrite refuses what is no status", async (context) => {
   const client = await openTestClient(context, devnet);
   for (const write of [{}, "id", new Error(), undefined])
     await assert.rejects(client.waitForWrite(write as WriteStatus, "saved"), { code: "invalid" });
+});
+
+test("an argument of the wrong type is invalid, and changes nothing", async (context) => {
+  const client = await openTestClient(context, devnet);
+  const calls: [keyof Client, ...unknown[]][] = [
+    ["get", "demo/typed", null],
+    ["get", "demo/typed", { signal: "text" }],
+    ["getMany", null],
+    ["getMany", [null]],
+    ["put", "demo/typed", "value", null],
+    ["put", "demo/typed", "value", { expectedVersion: null }],
+    ["delete", "demo/typed", null],
+    ["cancelWrite", undefined],
+    ["attest", null],
+    ["close", null],
+  ];
+  const assertInvalid = (call: unknown, ...values: unknown[]) =>
+    assert.rejects((call as (...values: unknown[]) => Promise<unknown>).apply(client, values), { code: "invalid" });
+  for (const [name, ...values] of calls) await assertInvalid(Reflect.get(client, name), ...values);
+  for (const open of [Client.open.bind(Client), openClient]) await assertInvalid(open, null);
+  for (const name of ["store", "signer", "transport", "onError"]) await assertInvalid(openTestClient, context, devnet, { [name]: "text" });
+  assert.equal((await client.get("demo/typed")).version, 0);
+});
+
+test("a full disk fails each call with a code, and a put for good", async (context) => {
+  const [{ signal }, key, path] = [context, "demo/full-disk", devnet.getPath("full-disk")];
+  const limitFileSize = (limit: string) => runProgram("prlimit", [`--pid=${process.pid}`, `--fsize=${limit}:`]);
+  const client = await openTestClient(context, devnet, { store: await openDirectoryStore(path) });
+  await client.put(key, "old", { signal });
+  await limitFileSize("0");
+  try {
+    const calls = [
+      () => client.put(key, "new"),
+      () => client.get(key),
+      () => client.listWrites(),
+      () => client.attest(),
+      () => client.close(),
+    ];
+    for (const call of calls) await assert.rejects(call(), { code: "unavailable", message: /store has failed.*too large/i }, String(call));
+  } finally {
+    await limitFileSize("unlimited");
+  }
+  const reopened = await openTestClient(context, devnet, { store: await openDirectoryStore(path) });
+  assert.equal((await reopened.put(key, "later", { signal })).version, 2);
+});
+
+test("a failing signer fails its put with a code, and blocks no later one", async (context) => {
+  const [{ signal }, key, signer] = [context, "demo/signer", await loadSigner(devnet, "demo")];
+  const faults = [() => Promise.reject(new Error("the key service is down")), () => signer.sign(Uint8Array.of(0))];
+  const sign: Signer["sign"] = (message) => faults.shift()?.() ?? signer.sign(message);
+  const client = await openTestClient(context, devnet, { signer: { ...signer, sign } });
+  for (const message of [/signer.*service is down/, /signer.*invalid signature/])
+    await assert.rejects(client.put(key, "failed"), { code: "unavailable", message });
+  assert.equal((await client.put(key, "value", { signal })).version, 1);
+});
+
+test("a stored put without its value is withdrawn, and blocks no later one", async (context) => {
+  const [{ signal }, key, store, interruption] = [context, "demo/lost-value", new MemoryStore(), new AbortController()];
+  const transport: Transport = (request) => (request.url.endsWith("write") ? (interruption.abort(), failRequest()) : sendWithNode(request));
+  const { write } = await catchUnknownOutcome((await openTestClient(context, devnet, { store, transport })).put(key, "lost", interruption));
+  const damaged = await createBackup(store);
+  await damaged.update("state", () => new Map([[`value/${write.operationId}`, undefined]]));
+  const client = await openTestClient(context, devnet, { store: damaged });
+  await assert.rejects(client.waitForWrite(write, "receipted", { signal: AbortSignal.timeout(30_000) }), { code: "withdrawn" });
+  assert.equal((await client.put(key, "value", { signal })).version, 1);
+});
+
+test("a burst of puts is sent before all of its versions are read", async (context) => {
+  const routes: string[] = [];
+  const transport = interceptRequests(({ url }, forward) => (routes.push(...(/(read|write)$/.exec(url)?.slice(1) ?? [])), forward()));
+  const client = await openTestClient(context, devnet, { transport: mergeHedgedRequests(transport) });
+  await Promise.all(
+    Array.from({ length: 200 }, (_, index) => client.put(`demo/burst/${index}`, "value", { signal: AbortSignal.timeout(120_000) })),
+  );
+  assert.ok(routes.indexOf("write") < 150, `${routes.indexOf("write")} reads precede the first write`);
 });
 
 test("an unconfirmed conflict fails no write before a violation", async (context) => {

@@ -359,7 +359,7 @@ test("against an honest devnet", { concurrency: 4, timeout: 150_000 }, async (su
     await client.put("demo/store", "1");
     const update = context.mock.method(store, "update", () => Promise.reject(new Error("disk is full")));
     await assert.rejects(client.get("demo/store"), /disk is full/);
-    await assert.rejects(client.put("demo/store", "2"), { message: "disk is full" });
+    await assert.rejects(client.put("demo/store", "2"), { code: "unavailable", message: "the client's store has failed: disk is full" });
     await assert.rejects(client.attest(), /disk is full/);
     assert.ok(attestationUrls.size >= 3);
     update.mock.restore();

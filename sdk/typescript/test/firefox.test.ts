@@ -9,6 +9,7 @@ import { countConcurrently, openVictim, servePage } from "./browser.js";
 import { Devnet } from "./devnet.js";
 
 const timeout = 120_000;
+const QUOTA_KIB = 8192;
 const devnet = await Devnet.start("--plaintext", "--epoch-blocks", "100000");
 after(() => devnet.stop());
 
@@ -27,6 +28,7 @@ async function runInFirefox(context: TestContext, script: string, callback?: () 
   ]);
   const preferences = [
     ["dom.disable_open_during_load", false],
+    ["dom.quotaManager.temporaryStorage.fixedLimit", QUOTA_KIB],
     ["network.dns.disabled", true],
     ["network.proxy.type", 1],
     ["network.proxy.allow_bypass", false],
@@ -57,6 +59,16 @@ test("concurrent IndexedDB updates of several connections are atomic", { timeout
     keyCount: 150,
     hasRetried: true,
   });
+});
+
+test("an update beyond the quota changes nothing", { timeout }, async (context) => {
+  const script = `
+    const store = await tallyrod.openIndexedDbStore("quota");
+    const large = new Uint8Array(${2 * QUOTA_KIB} << 10);
+    for (let offset = 0; offset < large.length; offset += 65536) crypto.getRandomValues(large.subarray(offset, offset + 65536));
+    const update = store.update("small", () => new Map([["large", large], ["small", Uint8Array.of(1)]]));
+    return [await update.catch(({ name }) => name), await store.listKeys("")];`;
+  assert.deepEqual(await runInFirefox(context, script), ["QuotaExceededError", []]);
 });
 
 test("a tab reads a revoked key and closes, and its attestation alone convicts the server", { timeout }, async (context) => {

@@ -2,13 +2,20 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { DeletionForcedError, DeletionPendingError, MemoryStore, UnknownOutcomeError } from "../src/index.js";
-import { concatBytes } from "../src/protocol/bytes.js";
+import {
+  DeletionForcedError,
+  DeletionPendingError,
+  MemoryStore,
+  type Transport,
+  UnknownOutcomeError,
+  type WriteStatus,
+} from "../src/index.js";
+import { concatBytes, ZERO_HASH } from "../src/protocol/bytes.js";
 import { decode } from "../src/protocol/codec.js";
 import { ForceRequest } from "../src/protocol/forced.js";
 import { followsVersion, holdsVersion, MAX_FORCED_SKIP, mayRepeatOperation, type Write } from "../src/protocol/write.js";
-import { decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
-import { Devnet } from "./devnet.js";
+import { catchUnknownOutcome, decodeValue, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
+import { Devnet, waitUntil } from "./devnet.js";
 
 const devnet = await Devnet.start();
 after(() => devnet.stop());
@@ -73,17 +80,71 @@ test("a deletion applies although the provider refuses all of its client's reque
   assert.deepEqual([item.version, decodeValue(item.value)], [version, "new"]);
 });
 
-test("a deletion that only the aggregators got is not reported as pending", async (context) => {
-  const transport = interceptRequests((request, forward) =>
-    devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward(),
+/** Returns a transport on which the servers are silent while `isBlocked` holds. `onOffer` gets each forced copy. */
+function blockServers(isBlocked: () => boolean, onOffer?: (copy: Write) => void): Transport {
+  return interceptRequests((request, forward) => {
+    const copy = request.url.endsWith("/v1/force") && decode(ForceRequest, request.body).deletion;
+    if (copy) onOffer?.(copy);
+    return isBlocked() && devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url)) ? waitForAbort(request) : forward();
+  });
+}
+
+test("a deletion that only the aggregators got is pending after close, and the next client learns its outcome", async (context) => {
+  const [{ signal }, key, store] = [context, "demo/unsigned", new MemoryStore()];
+  let offeredCopy: Write | undefined;
+  const transport = blockServers(
+    () => true,
+    (copy) => (offeredCopy = copy),
   );
-  const [writer, other] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
-  await other.put("demo/unsigned", "stolen");
-  const error: unknown = await writer.delete("demo/unsigned", { signal: AbortSignal.timeout(5000) }).catch((thrown: unknown) => thrown);
-  assert.ok(error instanceof DeletionForcedError);
-  assert.equal(error.write.state, "superseded");
-  await assert.rejects(writer.waitForWrite(error.write, "saved"), UnknownOutcomeError);
-  assert.equal((await other.get("demo/unsigned")).found, false);
+  const [writer, other] = await Promise.all([openTestClient(context, devnet, { transport, store }), openTestClient(context, devnet, {})]);
+  await other.put(key, "stolen");
+  const outcome = catchUnknownOutcome(writer.delete(key, { signal }));
+  await waitUntil("the deletion", async () => !(await other.get(key)).found);
+  await writer.close({ signal: AbortSignal.abort() }).catch(() => undefined);
+  const { write } = await outcome;
+  assert.equal(write.state, "pending");
+  assert.equal(
+    (await (await openTestClient(context, devnet, { store })).waitForWrite(write, "saved", { signal })).version,
+    offeredCopy?.version,
+  );
+});
+
+test("a deletion is forced after its call has ended, and then cannot be canceled", async (context) => {
+  const [{ signal }, key] = [context, "demo/ended"];
+  let isBlocked = false;
+  const transport = blockServers(() => isBlocked);
+  const [writer, reader] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
+  await writer.put(key, "stolen");
+  isBlocked = true;
+  const deletion = new AbortController();
+  const outcome = catchUnknownOutcome(writer.delete(key, deletion));
+  await waitUntil("the entry", async () => (await writer.listWrites()).some(({ state }) => state === "pending"));
+  deletion.abort();
+  await waitUntil("the deletion", async () => !(await reader.get(key)).found);
+  await assert.rejects(writer.cancelWrite((await outcome).write, { signal }), { code: "unknown_outcome", message: /cannot be canceled/ });
+});
+
+test("a running deletion that is canceled is not forced", async (context) => {
+  const [key, interruption] = ["demo/canceled", new AbortController()];
+  const offeredCopies: Write[] = [];
+  const transport = interceptRequests((request, forward) => {
+    if (request.url.endsWith("/v1/force")) offeredCopies.push(...[decode(ForceRequest, request.body).deletion ?? []].flat());
+    return request.url.endsWith("write") ? (interruption.abort(), waitForAbort(request)) : forward();
+  });
+  let cancellation: Promise<WriteStatus> | undefined;
+  const onWriteState = (status: WriteStatus) => {
+    if (status.valueHash === ZERO_HASH) cancellation ??= writer.cancelWrite(status, { signal: context.signal });
+  };
+  const [writer, other] = await Promise.all([
+    openTestClient(context, devnet, { transport, onWriteState }),
+    openTestClient(context, devnet, {}),
+  ]);
+  await other.put(key, "kept");
+  await catchUnknownOutcome(writer.put(key, "pending", interruption));
+  await assert.rejects(writer.delete(key, { signal: context.signal }), { code: "withdrawn" });
+  assert.equal((await cancellation)?.state, "failed");
+  await sleep(3500); // The deletion would have been forced by now.
+  assert.deepEqual([offeredCopies, decodeValue((await other.get(key)).value)], [[], "kept"]);
 });
 
 test("an unsigned deletion is forced without a limit, and a later put waits for it", async (context) => {

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 import { NetworkFacts } from "../src/client/network.js";
-import { getPendingPrefix, NO_PREDECESSOR, OutboxEntry, Outcomes } from "../src/client/outbox-entry.js";
+import { convertEntry, encodeRecord, getPendingPrefix, NO_PREDECESSOR, OutboxEntry, Outcomes } from "../src/client/outbox-entry.js";
 import { ScheduledAttestation } from "../src/client/schedule.js";
 import { createSession, deriveAttestationKey, keepReceipt, State, StoredReceipt } from "../src/client/session.js";
 import { bytesToHex } from "../src/protocol/bytes.js";
@@ -39,6 +39,7 @@ const outboxWrite: OutboxEntry = {
   state: "saved",
   predecessorId: undefined,
   hasForcedCopy: undefined,
+  forcedFacts: undefined,
   order: undefined,
   facts: undefined,
   receipt: { log: getHex(), head: createHead(), index: getNumber(), leafHash: getHex() },
@@ -147,6 +148,11 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     }),
     schedule: bytesToHex(encode(ScheduledAttestation, { epoch: 103, unixMs: 104 })),
     entryFacts: flagNames.map(encodeFlag).join(),
+    forcedEntry: encodeVersioned(OutboxEntry, {
+      ...decode(OutboxEntry, encodeRecord(convertEntry(outboxWrite, false))),
+      hasForcedCopy: false,
+      forcedFacts: { forcedCopy: { ...write, version: 109 }, precedesForcedCopy: true, isForcedOnly: false },
+    }),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

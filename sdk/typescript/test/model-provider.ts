@@ -11,7 +11,16 @@ import { decode, encode } from "../src/protocol/codec.js";
 import { hashHex } from "../src/protocol/hash.js";
 import { Log } from "../src/protocol/log.js";
 import { ReadRequest, type Receipt, WriteRequest } from "../src/protocol/receipt.js";
-import { FORMAT_2_NONCE_FLAG, hashEntry, hashWrite, UnsignedWrite, type Write } from "../src/protocol/write.js";
+import {
+  followsVersion,
+  FORMAT_2_NONCE_FLAG,
+  hashEntry,
+  hashWrite,
+  holdsVersion,
+  mayRepeatOperation,
+  UnsignedWrite,
+  type Write,
+} from "../src/protocol/write.js";
 import { StatusError } from "../src/routing/status-error.js";
 
 export const REGISTRATION_KEY = "_publishers/demo";
@@ -64,10 +73,11 @@ export class ModelProvider {
   readonly savedIds = new Set<Hex>();
   /** Makes each successor state that it starts with all confirmed writes. */
   keepsConfirmedWrites = false;
-  readonly nodes = {
-    roundTrip: { estimateMs: 40, extendTimeout: (timeoutMs: number) => timeoutMs },
-    callNode: () => Promise.reject(new Error("unreachable")),
-  };
+  /** Lets the aggregators answer the rounds of forced deletions. */
+  hasMembers = false;
+  /** The servers hold every request until this time. */
+  outageEndsAt = 0;
+  readonly nodes = { roundTrip: { estimateMs: 40 } };
   #tickCount = 0;
   #state: number;
 
@@ -113,7 +123,7 @@ export class ModelProvider {
   }
 
   getVersion(key: string): number {
-    return this.listRecords(key).length;
+    return this.listRecords(key).at(-1)?.version ?? 0;
   }
 
   writeAsOtherClient(key: string, valueHash = ZERO_HASH): void {
@@ -128,16 +138,29 @@ export class ModelProvider {
   }
 
   pruneEntries(): void {
-    for (const [key, records] of this.records) this.prunedVersions.set(key, records.length);
+    for (const key of this.records.keys()) this.prunedVersions.set(key, this.getVersion(key));
+  }
+
+  /** Is the log's transition rule. */
+  isValidWrite(write: Write): boolean {
+    const [version, record] = [this.getVersion(write.key), this.listRecords(write.key).at(-1)];
+    const isRegistered = write.signer === this.publisherKey && write.registrationVersion === this.getVersion(REGISTRATION_KEY);
+    const isAuthorized = write.signer === this.log.descriptor.owner || isRegistered;
+    if (!followsVersion({ ...write, replacedVersion: version }, version) || !isAuthorized) return false;
+    if (this.isFrozen || !this.log.acceptsBinding(write) || (record && mayRepeatOperation(write, record))) return false;
+    return !write.predecessor || write.predecessor === hashWrite(getElement(this.listRecords(write.key), -1));
   }
 
   applyWrite(write: Write): void {
-    const isAuthorized = write.signer === this.log.descriptor.owner || write.registrationVersion === this.getVersion(REGISTRATION_KEY);
-    if (write.version !== this.getVersion(write.key) + 1 || !isAuthorized) return;
-    if (this.isFrozen || !this.log.acceptsBinding(write)) return;
-    if (write.predecessor && write.predecessor !== hashWrite(getElement(this.listRecords(write.key), -1))) return;
+    if (!this.isValidWrite(write)) return;
     this.onApply(write);
-    this.records.set(write.key, [...this.listRecords(write.key), write]);
+    const applied = write.forced ? { ...write, replacedVersion: this.getVersion(write.key) } : write;
+    this.records.set(write.key, [...this.listRecords(write.key), applied]);
+  }
+
+  /** Returns the write that has taken or skipped `version`, unless its entry is pruned. */
+  findHolder(key: string, version: number): Write | undefined {
+    return this.listRecords(key).find((write) => holdsVersion(write, version) && write.version > (this.prunedVersions.get(key) ?? 0));
   }
 
   /** Is `Network.getProgress`. */
@@ -150,11 +173,6 @@ export class ModelProvider {
     return logId === this.log.id ? [{ sequence: 0, descriptor: { generation: Infinity }, aggregatorGroups: [[{}]] }] : [];
   }
 
-  /** These are the parts of `Network` for a forced deletion, which reaches no aggregator. */
-  readonly genesis = { id: ZERO_HASH };
-  readonly checkStatusAfterFailure = () => Promise.resolve();
-  readonly prefetchStatus = () => undefined;
-
   /** Is `Exchanger.loadSession`. */
   loadSession(): Promise<{ log: Hex }> {
     return Promise.resolve({ log: this.log.id });
@@ -163,6 +181,7 @@ export class ModelProvider {
   /** Is `Exchanger.run`. */
   async run({ scope, policy, omitsRetries, retryStop }: Call, _: unknown, prepare: (views: [], log: Log) => Exchange<Receipt>) {
     const exchange = prepare([], this.log);
+    if (Date.now() < this.outageEndsAt) await scope.sleep(this.outageEndsAt - Date.now());
     if (exchange.kind === "write" && this.writeDelayMs > 0) await scope.sleep(this.writeDelayMs);
     await this.#crossNetwork(scope);
     const { log } = this;
@@ -184,7 +203,7 @@ export class ModelProvider {
 
   /** Is `History.fetchHolder`. */
   async fetchHolder(scope: Scope, _: unknown, key: string, version: number) {
-    const [write, log] = [this.#findHolder(key, version), this.log.id];
+    const [write, log] = [this.findHolder(key, version), this.log.id];
     if (this.holderDelayMs > 0) await scope.sleep(this.holderDelayMs);
     await this.#crossNetwork(scope);
     return write && { write, receipt: { log, head: HEAD, index: 1, leafHash: hashEntry(createEntry(write)) } };
@@ -207,10 +226,6 @@ export class ModelProvider {
     if (this.drawFault("loss", 8)) throw new TallyrodError("unavailable", "the message was lost");
   }
 
-  #findHolder(key: string, version: number): Write | undefined {
-    return version > (this.prunedVersions.get(key) ?? 0) ? this.listRecords(key)[version - 1] : undefined;
-  }
-
   #answerRead(key: string) {
     return { state: { record: this.listRecords(key).at(-1) }, value: Buffer.from("replacement") };
   }
@@ -228,7 +243,7 @@ export class ModelProvider {
   /** A forged answer shows another holder on a private branch. */
   #answerWrite(write: Write, isForged: boolean) {
     if (!this.drawFault("refusal", 6)) this.applyWrite(write);
-    const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.#findHolder(write.key, write.version);
+    const holder = isForged ? createForeignWrite(write.key, write.version, ZERO_HASH) : this.findHolder(write.key, write.version);
     const isForbidden = holder?.signature !== write.signature && write.registrationVersion !== this.getVersion(REGISTRATION_KEY);
     const latest = this.listRecords(write.key).at(-1);
     const hasLatest = this.hasFormat2 && holder?.operationId !== write.operationId && (latest?.version ?? 0) > write.version;

@@ -3,16 +3,10 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { gunzipSync } from "node:zlib";
-import {
-  addCall,
-  detachCall,
-  failTask,
-  type OutboxCall,
-  markForcedCopy,
-  recordForcedDeletion,
-  submitMutation,
-} from "../src/client/outbox/call.js";
+import { addCall, detachCall, failTask, type OutboxCall, submitMutation } from "../src/client/outbox/call.js";
 import { finishValueFetch, getCancellationResult, startCancellation } from "../src/client/outbox/cancel.js";
+import type { MemberClaim } from "../src/client/outbox/forced-copy.js";
+import { finishRound, type Forcing, pollForcing } from "../src/client/outbox/forcing.js";
 import { createOutbox, handleEvent, type Outbox } from "../src/client/outbox/outbox.js";
 import { recordConfirmations, recordProgress } from "../src/client/outbox/progress.js";
 import { abortSend, changeQueue } from "../src/client/outbox/queue.js";
@@ -23,7 +17,15 @@ import { createSavepoint, saveFields } from "../src/client/outbox/savepoint.js";
 import { moveWrites, recordSavedInPreviousLog, replaceLog } from "../src/client/outbox/successor.js";
 import { loadRecords, removeWrite, setState } from "../src/client/outbox/table.js";
 import { recordVersion, VersionCache } from "../src/client/outbox/versions.js";
-import { type ErrorCode, TallyrodError, UnconfirmedError, type WriteReceipt, type WriteState } from "../src/index.js";
+import {
+  DeletionForcedError,
+  DeletionPendingError,
+  type ErrorCode,
+  TallyrodError,
+  UnconfirmedError,
+  type WriteReceipt,
+  type WriteState,
+} from "../src/index.js";
 import { type Hex, ZERO_HASH } from "../src/protocol/bytes.js";
 import type { Write } from "../src/protocol/write.js";
 import { StatusError } from "../src/routing/status-error.js";
@@ -40,6 +42,8 @@ const FLAGS = [
   "isStopped",
   "hasMissingHolder",
   "hasForcedCopy",
+  "precedesForcedCopy",
+  "isForcedOnly",
 ] as const;
 const ERROR_CODES = Object.entries<ErrorCode>({
   conflict: "conflict",
@@ -104,7 +108,9 @@ function parseWrite(write: GoStruct): Write {
     tombstone: write.hasField("tombstone"),
     binding: parseBinding(write),
     ...(write.hasField("predecessor") && { predecessor: write.getText("predecessor", 32) }),
-    ...(write.hasField("isForced") && { forced: true, replacedVersion: write.getNumber("replacedVersion") }),
+    ...(write.hasField("isForced") && { forced: true }),
+    ...(write.hasField("replacedVersion") && { replacedVersion: write.getNumber("replacedVersion") }),
+    ...(write.hasField("maxChainStart") && { maxChainStart: write.getNumber("maxChainStart") }),
     ...(write.hasField("chainDepth") && { chainDepth: write.getNumber("chainDepth") }),
     valueHash: write.getText("valueHash", 32),
     registrationVersion: write.getNumber("registrationVersion"),
@@ -112,6 +118,21 @@ function parseWrite(write: GoStruct): Write {
     signer: write.getText("signer", 32),
     signature: write.getText("signature", 64),
   };
+}
+
+function parseClaim(response: GoStruct): MemberClaim {
+  return {
+    version: response.getNumber("version"),
+    registrationVersion: response.getNumber("registrationVersion"),
+    isTombstone: response.hasField("isTombstone"),
+    writeNonce: response.getNumber("writeNonce"),
+    hasOperation: response.hasField("hasOperation"),
+    isAcknowledged: response.hasField("isAcknowledged"),
+  };
+}
+
+function findWrite(owner: GoStruct, name: string): Write | undefined {
+  return owner.hasField(name) ? parseWrite(owner.getStruct(name)) : undefined;
 }
 
 /** Omits the operation number, which only the Go SDK stores. */
@@ -129,6 +150,7 @@ function parseRecord(record: GoStruct): WriteRecord {
     previousReceipt: findReceipt("previousReceipt"),
     copyVersions: findRange("copyVersions"),
     chainedVersions: findRange("chainedVersions"),
+    forcedCopy: findWrite(record, "forcedCopy"),
     ...Object.fromEntries(FLAGS.map((flag) => [flag, record.hasField(flag)])),
   };
 }
@@ -146,6 +168,7 @@ function describeRecord(record: WriteRecord): WriteRecord {
     previousReceipt,
     copyVersions,
     chainedVersions,
+    forcedCopy: record.forcedCopy,
     ...Object.fromEntries(FLAGS.map((flag) => [flag, !!record[flag]])),
   };
 }
@@ -163,6 +186,8 @@ function describeError(error: unknown): object | undefined {
   if (!(error instanceof Error)) return undefined;
   const kinds: Record<string, unknown> = { ...describeError(error.cause) };
   if (error instanceof UnconfirmedError) kinds.unconfirmed = true;
+  if (error instanceof DeletionForcedError) kinds.deletionForced = true;
+  if (error instanceof DeletionPendingError) kinds.deletionPending = true;
   if (error instanceof StatusError) kinds.status = error.status;
   else for (const [kind, code] of ERROR_CODES) if (error instanceof TallyrodError && error.code === code) kinds[kind] = true;
   return kinds;
@@ -196,6 +221,16 @@ function parseEffects(effects: GoStruct) {
       writes: request.listStructs("writes").map(parseRecord),
       refusedBy: request.getList("refusedBy"),
     },
+    wakesForcing: effects.hasField("wakesForcing"),
+    rounds: effects
+      .listStructs("rounds")
+      .map((round) => [
+        round.getText("deletion", 16),
+        round.getText("key"),
+        round.getNumber("version"),
+        round.getText("operationId", 16),
+        findWrite(round, "copy"),
+      ]),
     isDone: effects.hasField("isDone"),
     wakeAt: effects.getNumber("wakeAt"),
     results: effects.listStructs("results").map(parseResult),
@@ -211,6 +246,8 @@ class TraceDriver {
   /** Every state change so far. A discarded one is undefined. */
   readonly #changes: (OwnWrite | undefined)[] = [];
   #storedCount = 0;
+  /** The number of changes up to each deletion's latest copy, which counts as one. */
+  readonly #copyChangeCounts = new Map<Hex, number>();
   /** The number of each write in the Go client's operation log. */
   readonly #operations = new Map<Hex, number>();
 
@@ -232,6 +269,14 @@ class TraceDriver {
       maxRefusals: config.getNumber("maxRefusals"),
       minResendDelayMs: config.getNumber("minResendDelay"),
       maxResendDelayMs: config.getNumber("maxResendDelay"),
+      forceDelayMs: config.getNumber("forceDelay"),
+      minForceDelayMs: config.getNumber("minForceDelay"),
+      maxForcingSlots: config.getNumber("maxForcingSlots"),
+      maxFinalRounds: config.getNumber("maxFinalRounds"),
+      acknowledgedPollIntervalMs: config.getNumber("acknowledgedPollInterval"),
+      maxForcingDelayMs: config.getNumber("maxForcingDelay"),
+      maxOfferAgeMs: config.getNumber("maxOfferAge"),
+      forcesDeletions: config.hasField("forcesDeletions"),
       logId: config.getStruct("log").getText("id", 32),
       logBinding: parseBinding(config.getStruct("log")),
       signerKey: config.hasField("signer") ? config.getText("signer", 32) : undefined,
@@ -256,14 +301,18 @@ class TraceDriver {
       });
     this.#calls.set(id, call);
     outbox.runningCalls.add(call);
-    outbox.isBackgroundWoken = false;
-    for (const other of outbox.runningCalls) other.isWoken = other.stopsRetries = false;
+    outbox.isBackgroundWoken = outbox.isForcingWoken = false;
+    for (const other of this.#calls.values()) other.isWoken = other.stopsRetries = false;
     const listCalls = (matches: (call: OutboxCall, id: number) => unknown) =>
       new Set([...this.#calls].flatMap(([otherId, other]) => (matches(other, otherId) ? otherId : [])));
     const abortedIds = listCalls((other) => other.runningRequest?.isAborted);
     const applyEvent = () => handleEvent(outbox, now, () => this.#applyEvent(type, event, call));
     if (!/^(Commit|Collect)/.test(type)) this.#applyAndUndo(applyEvent);
+    const deletionId = event.getText("deletion", 16);
+    const findCopy = () => outbox.writesById.get(deletionId)?.forcedCopy;
+    const previousCopy = findCopy();
     const effects = applyEvent();
+    if ((findCopy() ?? previousCopy) !== previousCopy) this.#copyChangeCounts.set(deletionId, this.#changes.push(undefined));
     this.#changes.push(...outbox.stateChanges);
     const listDirty = (isKept: boolean) =>
       [...outbox.dirtyWrites].filter(({ write }) => outbox.writesById.has(write.operationId) === isKept).map(describeRecord);
@@ -274,6 +323,7 @@ class TraceDriver {
       woken: listCalls((other) => (other.isBackground ? outbox.isBackgroundWoken : other.isWoken)),
       aborted: listCalls((other, otherId) => other.runningRequest?.isAborted && !abortedIds.has(otherId)),
       retriesStopped: listCalls((other) => other.stopsRetries),
+      wakesForcing: outbox.isForcingWoken,
       ...effects,
     };
   }
@@ -304,7 +354,12 @@ class TraceDriver {
           const { key, valueHash, operationId } = parseWrite(mutation);
           const value = valueHash === ZERO_HASH ? undefined : new Uint8Array(mutation.getNumber("value"));
           const expectedVersion = mutation.hasField("isConditional") ? mutation.getNumber("expectedVersion") : undefined;
-          submitMutation(outbox, call, { key, valueHash, operationId, value, expectedVersion });
+          submitMutation(
+            outbox,
+            call,
+            { key, valueHash, operationId, value, expectedVersion },
+            event.getNumber("remainingTime") || Infinity,
+          );
         }
         break;
       case "Cancel":
@@ -313,11 +368,11 @@ class TraceDriver {
       case "Poll":
         return this.#pollCall(call, event.getNumber("remainingTime") || Infinity);
       case "Detach":
+        call.isDetached = !event.hasField("awaitsForcing");
         detachCall(outbox, call, parseError(event.fields.cause));
         break;
       case "Collect":
         outbox.runningCalls.delete(call);
-        this.#calls.delete(event.getNumber("call"));
         return { results: this.#collectResults(call, parseError(event.fields.commitErr)) };
       case "ReadFinished":
         finishRead(outbox, call, holders, listReceipts("savedReceipts"));
@@ -347,13 +402,21 @@ class TraceDriver {
       case "VersionRead":
         recordVersion(outbox, event.getText("key"), event.getNumber("version"));
         break;
-      case "DeletionForced":
-        recordForcedDeletion(outbox, {
-          key: event.getText("key"),
-          operationId: event.getText("operationId", 16),
-          version: event.getNumber("version"),
+      case "PollForcing": {
+        const isCopyStored = ({ operationId }: Forcing) => (this.#copyChangeCounts.get(operationId) ?? 0) <= this.#storedCount;
+        const { rounds, isDone, wakeAt = 0 } = pollForcing(outbox, event.hasField("isResendPaused"), isCopyStored);
+        return {
+          isDone,
+          wakeAt,
+          rounds: rounds.map((round) => [round.deletionId, round.key, round.version, round.operationId, round.offeredCopy]),
+        };
+      }
+      case "ForceAnswered":
+        finishRound(outbox, event.getText("deletion", 16), {
+          claims: event.listStructs("responses").map(parseClaim),
+          quorum: event.getNumber("quorum"),
+          versionSkip: event.getNumber("versionSkip"),
         });
-        markForcedCopy(outbox, event.getText("operationId", 16));
         break;
       case "ClockSuspended":
         outbox.keyVersions.suspendedAt = outbox.now;
@@ -415,6 +478,8 @@ class TraceDriver {
   #commitChanges(changeCount: number): Effects["reports"] {
     const committed = this.#changes.slice(this.#storedCount, changeCount).flatMap((change) => change ?? []);
     for (const { write, state } of committed) this.#storedStates.set(write.operationId, state);
+    if ([...this.#copyChangeCounts.values()].some((count) => this.#storedCount < count && count <= changeCount))
+      [this.#outbox.forcingWakeAt, this.#outbox.isForcingWoken] = [this.#outbox.now, true];
     this.#storedCount = changeCount;
     return committed.map((change) => describeResult(change));
   }

@@ -1,12 +1,15 @@
 import { Scope, type ScopeLimits } from "../concurrency/scope.js";
-import { checkInteger, hasCode, TallyrodError } from "../errors.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getElement, isFulfilled } from "../protocol/check.js";
 import type { Progress } from "../protocol/record.js";
 import { Nodes } from "../routing/nodes.js";
 import { sendWithFetch } from "../routing/transport.js";
+import { wrapSignerErrors } from "../signer.js";
 import { openIndexedDbStore } from "../store/indexeddb.js";
 import type { Store } from "../store/store.js";
+import { runStoreOperation, StoreError, wrapStoreErrors } from "../store/store-error.js";
+import { checkCallOptions, checkClientOptions, checkWriteStatus } from "./arguments.js";
 import { Attester } from "./attester.js";
 import { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
@@ -14,15 +17,15 @@ import { Exchanger } from "./exchange.js";
 import { FallbackReader } from "./fallback.js";
 import { History } from "./history.js";
 import { Network } from "./network.js";
-import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, notifyListener, type WriteOptions } from "./options.js";
+import { type CallOptions, type ClientOptions, DEFAULT_TIMEOUT_MS, type GetOptions, type WriteOptions } from "./options.js";
 import { OutboxStore } from "./outbox-store.js";
 import { getStatus } from "./outbox/record.js";
 import { watchPage } from "./page.js";
 import { type Call, PolicyEnforcer, selectPolicy } from "./policy.js";
 import { ProgressFollower } from "./progress.js";
-import { type KeyChange, Publisher } from "./publisher.js";
+import { Publisher } from "./publisher.js";
 import { readInParts, readItems } from "./read.js";
-import { type AttestationResult, type Item, NotCoveredError, type Query, WRITE_STATES, type WriteStatus } from "./results.js";
+import { type AttestationResult, type Item, NotCoveredError, type Query, type WriteStatus } from "./results.js";
 import { Sender } from "./send.js";
 import { deriveAttestationKey } from "./session.js";
 import { SharedState } from "./state.js";
@@ -31,7 +34,9 @@ import { Tracker } from "./tracker.js";
 /** `close` waits this long for the store, or until its deadline if that is later. A blocked store then closes when it can. */
 const STORE_CLOSE_TIMEOUT_MS = 2000;
 
-function getLimits({ signal }: CallOptions): ScopeLimits {
+function getLimits(options: CallOptions): ScopeLimits {
+  checkCallOptions(options);
+  const { signal } = options;
   return { signal, timeoutMs: signal ? undefined : DEFAULT_TIMEOUT_MS, isExtensible: true };
 }
 
@@ -73,19 +78,12 @@ export class Client {
 
   /** Returns a client with the state in its store, and resumes the attestations and writes that the store holds. */
   static async open(options: ClientOptions): Promise<Client> {
-    if (!(options.genesis as Partial<ClientOptions["genesis"]> | undefined)?.id)
-      throw new TallyrodError("invalid", "genesis is not a result of parseGenesis");
-    checkInteger("maxOutboxBytes", options.maxOutboxBytes ?? 1, 1);
-    selectPolicy(options);
-    if (![undefined, "none", "aggregators"].includes(options.fallback))
-      throw new TallyrodError("invalid", `fallback is ${JSON.stringify(options.fallback)}; expected "none" or "aggregators"`);
-    if (!options.store && typeof indexedDB === "undefined") {
-      throw new TallyrodError("invalid", 'store is required without IndexedDB; in Node.js, use openClient from "@tallyrod/client/node"');
-    }
-    const client = new Client(options, options.store ?? (await openIndexedDbStore(`tallyrod/${options.genesis.id}`)));
+    checkClientOptions(options);
+    const client = new Client(
+      { ...options, signer: options.signer && wrapSignerErrors(options.signer) },
+      wrapStoreErrors(options.store ?? (await runStoreOperation(() => openIndexedDbStore(`tallyrod/${options.genesis.id}`)))),
+    );
     const { state } = client.#context;
-    const { lossReason } = state.store;
-    if (lossReason) notifyListener(options.onError ?? console.error, new TallyrodError("not_found", lossReason));
     try {
       const { session, attestations } = await state.open();
       await client.#outbox.loadChanges();
@@ -96,7 +94,6 @@ export class Client {
       throw error;
     }
     client.#tracker.startLoops();
-    client.#publisher.forcer.enforceStoredDeletions();
     if (typeof document !== "undefined") watchPage(client.#context, client.#confirmer, client.#attester);
     return client;
   }
@@ -109,6 +106,7 @@ export class Client {
 
   /** Returns the verified state of `key`. */
   async get(key: string, options: GetOptions = {}): Promise<Item> {
+    checkCallOptions(options);
     return getElement(await this.getMany([{ key, knownVersion: options.knownVersion }], options), 0);
   }
 
@@ -127,34 +125,28 @@ export class Client {
   /**
    * Writes the next version of `key` and returns once it is receipted. A string is stored as UTF-8. After an
    * `UnknownOutcomeError` its `write` identifies the pending write; after any other error except `withdrawn`, nothing was or will be written.
-   * The writes of one key take effect in call order, also behind a pending write of an earlier client or another tab.
+   * The writes of one key take effect in call order, also behind a write that an ended call of an earlier client or another tab has left pending.
    */
   async put(key: string, value: Uint8Array | string, options: WriteOptions = {}): Promise<WriteStatus> {
     if (typeof value !== "string" && !((value as unknown) instanceof Uint8Array)) {
       throw new TallyrodError("invalid", `value of key ${JSON.stringify(key)} is neither a Uint8Array nor a string`);
     }
-    return this.#write(
-      {
-        key,
-        value: typeof value === "string" ? new TextEncoder().encode(value) : new Uint8Array(value),
-        expectedVersion: options.expectedVersion,
-      },
-      options,
-    );
+    return this.#write(key, typeof value === "string" ? new TextEncoder().encode(value) : new Uint8Array(value), options);
   }
 
   /** Is {@link put} for a tombstone. */
   delete(key: string, options: WriteOptions = {}): Promise<WriteStatus> {
-    return this.#write({ key, value: undefined, expectedVersion: options.expectedVersion }, options);
+    return this.#write(key, undefined, options);
   }
 
   /** Returns when `write`, a status from any client of this store, has reached `state`. It has no default timeout. */
-  waitForWrite(write: WriteStatus, state: "receipted" | "saved", { signal, confirmation }: CallOptions = {}): Promise<WriteStatus> {
+  async waitForWrite(write: WriteStatus, state: "receipted" | "saved", options: CallOptions = {}): Promise<WriteStatus> {
+    checkWriteStatus(write);
+    checkCallOptions(options);
+    const { signal, confirmation } = options;
     const wait = async (scope: Scope) => {
       if (!["receipted", "saved"].includes(state))
         throw new TallyrodError("invalid", `state is ${JSON.stringify(state)}; expected "receipted" or "saved"`);
-      if (!WRITE_STATES.some((known) => known === (write as WriteStatus | undefined)?.state))
-        throw new TallyrodError("invalid", "write is not a WriteStatus");
       const call = { scope, isWrite: true, policy: selectPolicy(this.#context.options, confirmation) };
       const status = await this.#tracker.waitForState(scope, write, state);
       return status.confirmed ? status : this.#sender.enforcePolicy(call, status);
@@ -166,7 +158,8 @@ export class Client {
    * Stops sending a pending or withdrawn write. If a server may hold it, this also writes the key's current value with its version, so that
    * it can never apply. It fails with `conflict` if the write was applied first. After `unknown_outcome`, call it again.
    */
-  cancelWrite(write: WriteStatus, options: CallOptions = {}): Promise<WriteStatus> {
+  async cancelWrite(write: WriteStatus, options: CallOptions = {}): Promise<WriteStatus> {
+    checkWriteStatus(write);
     return this.#runCall(options, true, (call) => this.#publisher.cancelWrite(call, write));
   }
 
@@ -213,11 +206,11 @@ export class Client {
    * Attests, stops the background work and closes the store. Running operations fail, so the application never
    * sees a response that is not attested. It fails as {@link attest} does, and a repeated call has the same result.
    */
-  close(options: CallOptions = {}): Promise<void> {
+  async close(options: CallOptions = {}): Promise<void> {
+    const limits = getLimits(options);
     const { scope, network, state } = this.#context;
     const closeOnce = async () => {
       const closed = new TallyrodError("closed", "client is closed");
-      const limits = getLimits(options);
       const expiresAt = performance.now() + (limits.timeoutMs ?? 0);
       scope.cancel(closed);
       this.#confirmer.reporter.startClosing();
@@ -225,7 +218,7 @@ export class Client {
         await network.scope.run((closing) => this.#attester.linkAndAttest(closing), limits);
       } catch (error) {
         // A signal that has aborted before the call starts no delivery.
-        const isUnsent = hasCode(error, "unavailable") && state.sealLastWritten().length > 0;
+        const isUnsent = hasCode(error, "unavailable") && !(error instanceof StoreError) && state.sealLastWritten().length > 0;
         throw isUnsent ? new NotCoveredError("not_covered", !state.store.isVolatile, error) : error;
       } finally {
         network.scope.cancel(closed);
@@ -242,7 +235,7 @@ export class Client {
     return (this.#closing ??= closeOnce());
   }
 
-  #runOperation<T>(options: CallOptions, operation: (scope: Scope) => Promise<T>): Promise<T> {
+  async #runOperation<T>(options: CallOptions, operation: (scope: Scope) => Promise<T>): Promise<T> {
     return this.#context.scope.run(operation, getLimits(options));
   }
 
@@ -252,7 +245,9 @@ export class Client {
     );
   }
 
-  #write(mutation: KeyChange, options: CallOptions): Promise<WriteStatus> {
-    return this.#runCall(options, true, (call) => this.#publisher.applyMutation(call, mutation));
+  #write(key: string, value: Uint8Array | undefined, options: WriteOptions): Promise<WriteStatus> {
+    return this.#runCall(options, true, (call) =>
+      this.#publisher.applyMutation(call, { key, value, expectedVersion: options.expectedVersion }),
+    );
   }
 }

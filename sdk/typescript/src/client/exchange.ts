@@ -8,7 +8,7 @@ import type { Endpoint } from "../protocol/configuration.js";
 import { Checkpoint, type Log } from "../protocol/log.js";
 import { type Frontier, ProvenRanges } from "../protocol/merkle.js";
 import { type Observation, verifyObservation } from "../protocol/observation.js";
-import { MAX_VIEWS, type Receipt, type View } from "../protocol/receipt.js";
+import { MAX_VIEWS, ReadResponse, type Receipt, type View } from "../protocol/receipt.js";
 import { Reader } from "../protocol/stream.js";
 import type { AttemptHook, ServerRequest } from "../routing/nodes.js";
 import { getRetryAfterMs } from "../routing/status-error.js";
@@ -74,6 +74,8 @@ async function findSignedCheckpoint(log: Log, encoded: Uint8Array): Promise<Chec
 export class Exchanger {
   /** One request can link at most so many concurrent views. */
   readonly #slots = new Semaphore(MAX_VIEWS);
+  /** Keeps the reads of a burst of writes out of the queue for `#slots`. No write would otherwise be sent before the last of them. */
+  readonly #versionReadSlots = new Semaphore(MAX_VIEWS);
   readonly #edgeFinder: EdgeFinder;
 
   constructor(
@@ -119,7 +121,9 @@ export class Exchanger {
     return retryIfReconfigured(async () => {
       if (call.policy === "require" && !call.isWrite && this.confirmer.reporter.areReadsPaused) await this.#waitForReports(call.scope);
       // A call that waits for its confirmation holds no slot.
-      const finish = await this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
+      const startInSlot = () => this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
+      const isVersionRead = call.isWrite && (responseCodec as Codec<unknown>) === ReadResponse;
+      const finish = await (isVersionRead ? this.#versionReadSlots.run(startInSlot, call.scope) : startInSlot());
       return finish();
     });
   }

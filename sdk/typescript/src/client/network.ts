@@ -86,6 +86,8 @@ export class Network {
   configurations: LogConfiguration[];
   /** The directory's latest log. */
   log: Log;
+  /** Is called when the client learns that a log is convicted. */
+  onConviction: (() => void) | undefined;
   #epoch = 0;
   readonly #watchers = new Set<Scope>();
   readonly #progress = new BoundedMap<Hex, Progress>(16);
@@ -301,6 +303,7 @@ export class Network {
       convicted: known.convicted || progress.convicted,
       configurationSequence: Math.max(known.configurationSequence, progress.configurationSequence),
     });
+    if (progress.convicted && !known.convicted) this.onConviction?.();
   }
 
   /** Makes one request over the connection that the client has to the provider, which may take `timeoutMs` besides the round trips. */

@@ -63,6 +63,7 @@ export const OutboxEntry = versioned(
       }),
     ),
     hasForcedCopy: trailing(bool),
+    forcedFacts: trailing(struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag })),
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
@@ -85,18 +86,20 @@ export function convertState(state: Outcome["state"]): WriteState {
 
 /** Returns the stored form of `record`. */
 export function encodeRecord(record: WriteRecord): Uint8Array {
+  const hasForcedFacts = !!record.forcedCopy || record.precedesForcedCopy;
   return encode(OutboxEntry, {
     ...record,
     predecessorId: NO_PREDECESSOR,
     order: record,
     facts: record,
-    hasForcedCopy: record.hasForcedCopy ? true : undefined,
+    hasForcedCopy: hasForcedFacts || record.hasForcedCopy ? !!record.hasForcedCopy : undefined,
+    forcedFacts: hasForcedFacts ? record : undefined,
   } as OutboxEntry);
 }
 
 /** Converts the entry of any release. One without `order` gets the sequence number 0, until {@link orderRecords}. */
 export function convertEntry(
-  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts, hasForcedCopy }: OutboxEntry,
+  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts, hasForcedCopy = false, forcedFacts }: OutboxEntry,
   isArchived: boolean,
 ): WriteRecord {
   const isUnconditional = predecessorId !== NO_PREDECESSOR;
@@ -111,7 +114,11 @@ export function convertEntry(
     isUnconditional,
     ...order,
     ...facts,
-    ...(hasForcedCopy && { hasForcedCopy }),
+    hasForcedCopy,
+    forcedCopy: undefined,
+    precedesForcedCopy: false,
+    isForcedOnly: false,
+    ...forcedFacts,
   };
   if (facts) return record;
   record.isQueued = state === "queued" || !isSigned(record);

@@ -6,6 +6,7 @@ import { bytesToHex, generateRandomHex, type Hex, hexToBytes } from "../protocol
 import { hashHex } from "../protocol/hash.js";
 import { describeVersion, hashWrite, type Write } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
+import { StoreError } from "../store/store-error.js";
 import type { Changes } from "../store/store.js";
 import { type Context, reportError } from "./context.js";
 import { notifyListener } from "./options.js";
@@ -35,6 +36,8 @@ import { decodeStored } from "./state.js";
 /** Changes with every commit, so that a commit can depend on the records that it has read. */
 const REVISION_KEY = "outbox-revision";
 const OUTCOMES_KEY = "outcomes";
+/** The monotonic clock counts as suspended once the wall clock has gained this much on it. */
+const MIN_SUSPENSION_MS = 1000;
 
 /** An event of the core. It runs again, on the state before it, if another tab intervenes. */
 export type OutboxEvent<T = unknown> = (outbox: Outbox) => T;
@@ -68,6 +71,8 @@ export class OutboxStore {
   readonly core: Outbox;
   /** What the store holds, by operation ID. */
   readonly storedRecords = new Map<Hex, StoredRecord>();
+  /** What the store may hold: the records of the running update, or of a failed one since which the store has not been read. */
+  readonly doubtfulRecords = new Map<Hex, WriteRecord>();
   /** Is notified after each transaction. */
   readonly changes = new Condition();
   /** Whether this client has applied the audit's progress to the writes. */
@@ -75,7 +80,9 @@ export class OutboxStore {
   /** The operation IDs whose stored records the core lacks, and those whose order the store lacks. */
   readonly #unloadedIds = new Set<Hex>();
   readonly #convertedIds = new Set<Hex>();
+  #clockOffsetMs = Infinity;
   #hasCommitted = false;
+  #lossReason: string | undefined;
   #outcomes: Outcome[] | undefined;
   /** The revision that `storedRecords` reflects. */
   #revision: string | undefined;
@@ -107,6 +114,14 @@ export class OutboxStore {
       maxRefusals: 3,
       minResendDelayMs: 250,
       maxResendDelayMs: 8000,
+      forceDelayMs: 3000,
+      minForceDelayMs: 1000,
+      maxForcingSlots: 16, // A member takes only 64 deletions of a publisher in 4 s.
+      maxFinalRounds: 6,
+      acknowledgedPollIntervalMs: 1000,
+      maxForcingDelayMs: 4000,
+      maxOfferAgeMs: 2000,
+      forcesDeletions: true,
       logId: "",
       logBinding: undefined,
       signerKey: signer?.publicKey,
@@ -135,6 +150,14 @@ export class OutboxStore {
     return outcome && { ...write, ...outcome, state: convertState(outcome.state), confirmed: false };
   }
 
+  /** Sets the core's time. The wall clock, unlike `performance.now`, advances while a device sleeps. */
+  advanceClock(): void {
+    const { core } = this;
+    const offsetMs = Date.now() - (core.now = performance.now());
+    if (offsetMs - this.#clockOffsetMs > MIN_SUSPENSION_MS) core.keyVersions.suspendedAt = core.now;
+    this.#clockOffsetMs = offsetMs;
+  }
+
   /** Reads the writes that an earlier client or another tab has added, resolved or removed. */
   loadChanges(): Promise<void> {
     return this.commitEvent(() => undefined);
@@ -161,7 +184,7 @@ export class OutboxStore {
   }
 
   /** Is {@link commitEvent}, but after a failure `event` is a part of every later transaction, until one commits. */
-  commitEventually(event: OutboxEvent, onCommit: () => void): Promise<void> {
+  commitEventually(event: OutboxEvent, onCommit?: () => void): Promise<void> {
     this.#deferredSteps.push({ event, onCommit });
     return this.loadChanges();
   }
@@ -244,6 +267,8 @@ export class OutboxStore {
     const { core } = this;
     const { state } = this.context;
     await this.#refreshRecords();
+    this.doubtfulRecords.clear();
+    this.advanceClock();
     const rollBack = createSavepoint(core);
     const deferredCount = this.#deferredSteps.length;
     const dirtyWrites = new Set<OwnWrite>();
@@ -258,6 +283,7 @@ export class OutboxStore {
     if (isCommitted && changes.size > 0) {
       const revision = generateId();
       changes.set(REVISION_KEY, hexToBytes(revision));
+      for (const record of records) this.doubtfulRecords.set(record.write.operationId, record);
       try {
         if (this.#storedLogId !== core.logId) await state.update(() => undefined);
         this.#storedLogId = core.logId;
@@ -266,6 +292,7 @@ export class OutboxStore {
           return isCommitted ? changes : new Map<string, undefined>();
         });
       } catch (error) {
+        if (error instanceof StoreError && error.isUnchanged) this.doubtfulRecords.clear();
         rollBack();
         throw error;
       }
@@ -280,13 +307,23 @@ export class OutboxStore {
       this.#indexRecord(record.write.operationId, record);
       if (!core.writesById.has(record.write.operationId)) this.storedRecords.delete(record.write.operationId);
     }
-    if (records.length + this.#unloadedIds.size > 0 || !this.#hasCommitted)
-      state.store.markUnsavedWrites?.(core.listedWrites.some((own) => own.state === "pending" || own.state === "receipted"));
+    // A store without a revision may have been evicted.
+    if (records.length + this.#unloadedIds.size > 0 || !this.#hasCommitted || !this.#revision) this.#markUnsavedWrites();
     for (const { onCommit } of this.#deferredSteps.splice(0, deferredCount)) onCommit?.();
     this.#unloadedIds.clear();
     this.#convertedIds.clear();
     this.#hasCommitted = true;
     this.changes.notifyAll();
+  }
+
+  /** Reports a loss that the previous mark reveals, and replaces that mark. */
+  #markUnsavedWrites(): void {
+    const { state, options } = this.context;
+    const { lossReason } = state.store;
+    if (lossReason && lossReason !== this.#lossReason)
+      notifyListener(options.onError ?? console.error, new TallyrodError("not_found", lossReason));
+    this.#lossReason = lossReason;
+    state.store.markUnsavedWrites?.(this.core.listedWrites.some((own) => own.state === "pending" || own.state === "receipted"));
   }
 
   /** Stores, archives or deletes `dirty` in `changes`, and returns a copy of it. */

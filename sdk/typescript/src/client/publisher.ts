@@ -1,16 +1,25 @@
 import { runDetached, Scope } from "../concurrency/scope.js";
 import { KeyedMutex } from "../concurrency/semaphore.js";
-import { checkInteger, TallyrodError } from "../errors.js";
-import { type Hex, ZERO_HASH } from "../protocol/bytes.js";
+import { checkInteger, hasCode, TallyrodError } from "../errors.js";
+import { ZERO_HASH } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
 import { hashValue } from "../protocol/hash.js";
 import { getRegistrationKey, MAX_VALUE_BYTES } from "../protocol/write.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
-import { DeletionForcer } from "./forced.js";
 import { DEFAULT_TIMEOUT_MS } from "./options.js";
 import { generateId, type OutboxStore } from "./outbox-store.js";
-import { addCall, advanceTask, type CallResult, detachCall, type Mutation, type OutboxCall, submitMutation } from "./outbox/call.js";
+import {
+  addCall,
+  advanceTask,
+  type CallResult,
+  detachCall,
+  isBehindCopy,
+  type Mutation,
+  type OutboxCall,
+  submitMutation,
+  type Task,
+} from "./outbox/call.js";
 import { getCancellationResult, startCancellation } from "./outbox/cancel.js";
 import type { Outbox } from "./outbox/outbox.js";
 import { getStatus, RECORD_OVERHEAD_BYTES, type WriteRecord } from "./outbox/record.js";
@@ -19,62 +28,53 @@ import { UNCONFIRMED_ELSEWHERE } from "./outbox/table.js";
 import { recordVersion } from "./outbox/versions.js";
 import type { Call } from "./policy.js";
 import { checkKey, readRecords } from "./read.js";
-import { UnknownOutcomeError, type WriteStatus } from "./results.js";
+import { DeletionPendingError, UnknownOutcomeError, type WriteStatus } from "./results.js";
 import { endRequest, type Sender } from "./send.js";
 
 /** How long a call that has ended waits to learn whether its write is stored. */
 const COMMIT_GRACE_MS = 2000;
-/** The monotonic clock counts as suspended once the wall clock has gained this much on it. */
-const MIN_SUSPENSION_MS = 1000;
 
 /** One put, or one deletion if `value` is undefined. The publisher owns `value`. */
 export type KeyChange = Pick<Mutation, "key" | "value" | "expectedVersion">;
+
+/** Returns the error of a call that has ended with `error` before its task had a write. A timeout gets the reason for the wait. */
+function explainUnsigned(task: Task | undefined, error: unknown): unknown {
+  if (!task || !hasCode(error, "unavailable")) return error;
+  return isBehindCopy(task) ? new DeletionPendingError(task.key, { cause: error }) : (task.deferredError?.cause ?? error);
+}
 
 /** Runs the application's writes and cancellations as calls of the outbox's core. */
 export class Publisher {
   /** Keeps the calls of a key in order until the core has them. */
   readonly #mutex = new KeyedMutex();
-  readonly forcer: DeletionForcer;
-  #clockOffsetMs = Infinity;
 
   constructor(
     private readonly context: Context,
     private readonly exchanger: Exchanger,
     private readonly outbox: OutboxStore,
     private readonly sender: Sender,
-  ) {
-    this.forcer = new DeletionForcer(context, outbox);
-  }
+  ) {}
 
   /** Returns once the write is receipted. */
   async applyMutation(call: Call, change: KeyChange): Promise<WriteStatus> {
     this.#checkMutation(change);
-    const operationId = generateId();
-    const ordinary = this.#runMutation(call, change, operationId);
-    const isForceable = !change.value && change.expectedVersion === undefined;
-    return isForceable ? this.forcer.enforceDeletion(call.scope, change.key, operationId, ordinary) : ordinary;
-  }
-
-  async #runMutation(call: Call, change: KeyChange, operationId: Hex): Promise<WriteStatus> {
     const { key, value } = change;
     const { scope } = call;
-    const waitForForcedDeletion = value && this.forcer.orderPut(key);
     const submitChange = async (coreCall: OutboxCall) => {
-      const mutation = { ...change, operationId, valueHash: value ? await hashValue(value) : ZERO_HASH };
+      const mutation = { ...change, operationId: generateId(), valueHash: value ? await hashValue(value) : ZERO_HASH };
+      const submit = (outbox: Outbox) => submitMutation(outbox, coreCall, mutation, scope.deadline?.remainingMs ?? Infinity);
+      return { committed: this.sender.commitEvent(scope, submit) }; // The events keep their order, so the mutex need not wait.
+    };
+    // The core has the call before any wait, so that a deletion is forced meanwhile.
+    const startCall = async (coreCall: OutboxCall) => {
+      await (
+        await this.#mutex.run(key, () => submitChange(coreCall), scope)
+      ).committed;
       await this.exchanger.loadSession(scope);
       await this.#waitForCapacity(scope, RECORD_OVERHEAD_BYTES + key.length + (value?.length ?? 0));
-      await waitForForcedDeletion?.(scope);
-      this.#advanceClock();
-      await this.sender.commitEvent(scope, (outbox) =>
-        submitMutation(outbox, coreCall, { ...mutation, forcedVersion: this.forcer.findForcedVersion(operationId) }),
-      );
       this.sender.interruptResend(key);
     };
-    const { lastRecord, error } = await this.#runCall(
-      call,
-      (coreCall) => this.#mutex.run(key, () => submitChange(coreCall), scope),
-      (coreCall) => coreCall.tasks[0]?.result,
-    );
+    const { lastRecord, error } = await this.#runCall(call, startCall, (coreCall) => coreCall.tasks[0]?.result);
     // A write that is saved needs no confirmation.
     if (!lastRecord?.receipt || (error && lastRecord.state !== "saved" && (error as Error).cause !== UNCONFIRMED_ELSEWHERE)) throw error;
     const status = getStatus(lastRecord);
@@ -102,22 +102,14 @@ export class Publisher {
   /** Takes the version of `key` from a verified read, which spares its next write a read of its own. */
   observeVersion(key: string, version: number): void {
     if (!this.context.options.signer) return;
-    this.#advanceClock();
+    this.outbox.advanceClock();
     recordVersion(this.outbox.core, key, version);
-  }
-
-  /** The wall clock, unlike `performance.now`, advances while a device sleeps. */
-  #advanceClock(): void {
-    const { core } = this.outbox;
-    const offsetMs = Date.now() - (core.now = performance.now());
-    if (offsetMs - this.#clockOffsetMs > MIN_SUSPENSION_MS) core.keyVersions.suspendedAt = core.now;
-    this.#clockOffsetMs = offsetMs;
   }
 
   #checkMutation({ key, value, expectedVersion }: KeyChange): void {
     checkKey(key);
     checkInteger(`the byte count of the value of key ${JSON.stringify(key)}`, value?.length ?? 0, 0, MAX_VALUE_BYTES);
-    checkInteger("expectedVersion", expectedVersion ?? 0, 0);
+    if (expectedVersion !== undefined) checkInteger("expectedVersion", expectedVersion, 0);
     if (!this.context.options.signer) throw new TallyrodError("unauthorized", "the client has no signer");
     if (this.outbox.core.isOwner || getRegistrationKey(key)) return;
     throw new TallyrodError(
@@ -147,47 +139,48 @@ export class Publisher {
     });
     const writeCall = { ...call, coreCall };
     const deleteCall = () => outbox.core.runningCalls.delete(coreCall);
-    /** A commit may have stored `polledRecord`, even if it has outlasted the call or failed. */
-    const progress: { polledRecord?: WriteRecord; isStoreCurrent?: boolean; isReportedPending?: boolean } = {};
     let result: CallResult | undefined;
-    const copyRecord = () => {
-      result = getResult(coreCall);
-      const own = coreCall.canceledWrite ?? coreCall.tasks[0]?.ownWrite;
-      if (own) progress.polledRecord = { ...own };
-    };
-    try {
-      await startCall(coreCall);
+    const pollUntilDone = async () => {
       for (;;) {
-        const { isDone, request, wakeAt } = await sender.pollCall(writeCall, copyRecord);
+        const { isDone, request, wakeAt } = await sender.pollCall(writeCall, () => (result = getResult(coreCall)));
         if (isDone) return (deleteCall(), result ?? {});
         await (request ? sender.performRequest(writeCall, request) : sender.waitForWakeup(call.scope, () => !!coreCall.isWoken, wakeAt));
       }
+    };
+    const failCall = (core: Outbox, error: unknown) => {
+      endRequest(core, coreCall, error);
+      detachCall(core, coreCall, error);
+    };
+    const waitForForcing = async (error: unknown) => {
+      if (call.scope.signal.aborted || !coreCall.tasks[0]?.forcing) throw error;
+      await sender.commitEvent(call.scope, (core) => failCall(core, error));
+      return pollUntilDone();
+    };
+    try {
+      return await startCall(coreCall).then(pollUntilDone).catch(waitForForcing);
     } catch (error) {
       if (call.scope.signal.aborted && !call.scope.deadline) sender.signalTimeouts.recordAbort(coreCall, call.scope.signal);
+      const [task] = coreCall.tasks;
+      const operationId = (coreCall.canceledWrite?.write ?? task)?.operationId ?? "";
+      const findRecord = () => outbox.storedRecords.get(operationId) ?? outbox.doubtfulRecords.get(operationId);
+      let reportedRecord: WriteRecord | undefined;
       const endCall = (core: Outbox) => {
-        const [task] = coreCall.tasks;
-        progress.isStoreCurrent = true;
+        coreCall.isDetached = true;
         // The caller was told that the write is pending, but its commit has failed since.
-        if (
-          progress.isReportedPending &&
-          task &&
-          !core.writesById.has(task.operationId) &&
-          task.keyQueue.version === progress.polledRecord?.knownVersion
-        )
+        if (task && !task.result && !task.ownWrite && task.keyQueue.version === reportedRecord?.knownVersion)
           advanceTask(core, task, Infinity);
-        endRequest(core, coreCall, error);
-        detachCall(core, coreCall, error);
+        failCall(core, error);
         result = getResult(coreCall);
       };
       const commit = outbox.commitEventually(endCall, deleteCall);
-      const { polledRecord } = progress;
-      if (!polledRecord) return (runDetached(commit), { error });
+      if (!findRecord()) return (runDetached(commit), { error: explainUnsigned(task, error) });
       if ((await isFulfilled(new Scope().run((scope) => scope.wait(commit), { timeoutMs: COMMIT_GRACE_MS }))) && result?.lastRecord)
         return result;
-      const stored = outbox.storedRecords.get(polledRecord.write.operationId);
-      if (!stored && progress.isStoreCurrent) return { error };
-      progress.isReportedPending = !stored;
-      return { error: new UnknownOutcomeError(getStatus(stored ?? polledRecord), error) };
+      if (!(reportedRecord = findRecord())) return { error };
+      const unknownOutcome = new UnknownOutcomeError(getStatus(reportedRecord), error);
+      if (!outbox.storedRecords.has(operationId))
+        unknownOutcome.message += "; the store may lack the write, and if a later client reports not_found, it was never sent";
+      return { error: unknownOutcome };
     }
   }
 }

@@ -1,6 +1,6 @@
-import { checkInteger, TallyrodError } from "../errors.js";
+import { checkInteger, checkType, TallyrodError } from "../errors.js";
 import { generateRandomHex, ZERO_HASH } from "../protocol/bytes.js";
-import { getElement, isFulfilled } from "../protocol/check.js";
+import { getElement, isFulfilled, isObject } from "../protocol/check.js";
 import { decode, encode } from "../protocol/codec.js";
 import type { Checkpoint, Log } from "../protocol/log.js";
 import type { TreeHead } from "../protocol/merkle.js";
@@ -110,7 +110,9 @@ export async function readItems(exchanger: Exchanger, call: Call, queries: KeyQu
 
 /** Validates any number of `queries`, and reads them in as few calls of `readPart` as their values allow. Up to 64 keys are never split. */
 export async function readInParts(queries: readonly (string | Query)[], readPart: (part: KeyQuery[]) => Promise<Item[]>): Promise<Item[]> {
-  const keyQueries = queries.map((query) => {
+  checkType(Array.isArray(queries), "queries", queries, "an array");
+  const keyQueries = [...queries].map((query) => {
+    checkType(typeof query === "string" || isObject(query), "a query", query, "a key or an object with one");
     const { key, knownVersion = 0 }: Query = typeof query === "string" ? { key: query } : query;
     checkKey(key);
     checkInteger("knownVersion", knownVersion, 0, ANY_VERSION);

@@ -54,7 +54,11 @@ export function resendWrites(context: Context, outbox: OutboxStore, sender: Send
       deleteCall();
     } catch (error) {
       onError(error);
-      runDetached(outbox.commitEventually(() => endRequest(core, coreCall, error), deleteCall));
+      const endCall = () => {
+        core.isBackgroundWoken = true; // The search of another key may be waiting for this request.
+        endRequest(core, coreCall, error);
+      };
+      runDetached(outbox.commitEventually(endCall, deleteCall));
       scope.signal.throwIfAborted();
     }
   };

@@ -100,10 +100,16 @@ export class UnconfirmedError extends TallyrodError {
   }
 }
 
-/** Reports that the aggregators refuse a read, because they hold a deletion or a revocation that the provider has not applied. Its code is `unavailable`. */
+/**
+ * Reports that the aggregators refuse a read, because they hold a deletion or a revocation that the provider has not applied,
+ * or that nothing was written, because the client's own forced deletion could replace it. Its code is `unavailable`.
+ */
 export class DeletionPendingError extends TallyrodError {
-  constructor(readonly key: string) {
-    super("unavailable", `a deletion of key ${JSON.stringify(key)}, or the revocation of its publisher, is pending`);
+  constructor(
+    readonly key: string,
+    options?: ErrorOptions,
+  ) {
+    super("unavailable", `a deletion of key ${JSON.stringify(key)}, or the revocation of its publisher, is pending`, options);
   }
 }
 

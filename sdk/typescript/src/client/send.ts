@@ -14,10 +14,11 @@ import type { OutboxEvent, OutboxStore } from "./outbox-store.js";
 import { detachCall, type OutboxCall } from "./outbox/call.js";
 import { finishValueFetch } from "./outbox/cancel.js";
 import { isAwaitedByAnother } from "./outbox/chain.js";
+import { createWithdrawalError } from "./outbox/errors.js";
 import { isOwnHolder } from "./outbox/history.js";
 import type { Outbox } from "./outbox/outbox.js";
-import { signIfPossible } from "./outbox/queue.js";
-import { isUnresolved, type OwnWrite } from "./outbox/record.js";
+import { signIfPossible, stopWrite } from "./outbox/queue.js";
+import { isActive, isUnresolved, type OwnWrite } from "./outbox/record.js";
 import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
 import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
 import { completeSharedWrite } from "./outbox/table.js";
@@ -128,7 +129,11 @@ export class Sender {
       return (outbox) => endRequest(outbox, coreCall, error);
     });
     this.#resends.delete(resentKey);
-    await this.commitEvent(call.scope, event);
+    await this.commitEvent(call.scope, (outbox) => {
+      // Only one search runs at a time, so that of another key may be waiting for this one.
+      if (coreCall.isBackground && request.busyQueues.length === 0) outbox.isBackgroundWoken = true;
+      event(outbox);
+    });
   }
 
   /** Returns `status` as confirmed if it is. Under the policy "require", it proves an unconfirmed receipt under a confirmed head, or throws. */
@@ -167,6 +172,11 @@ export class Sender {
         valueByteCount === 0 ? new Uint8Array() : (waitingTask?.value ?? (await state.store.get(VALUE_PREFIX + write.operationId)));
       if (value) return { write, value };
       await stopIfOutdated();
+      // It can never be sent, so it must not block the later writes of its key.
+      await this.commitEvent(scope, (outbox) => {
+        const damaged = outbox.writesById.get(write.operationId);
+        if (damaged && isActive(damaged)) stopWrite(outbox, damaged, createWithdrawalError(write, "has lost its value"));
+      });
       throw new TallyrodError("invalid", `the store lacks the value of ${describeVersion(write)}`);
     };
     const writes = await scope.wait(Promise.all(send.sentRecords.map(loadValue)));

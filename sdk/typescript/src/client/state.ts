@@ -1,4 +1,5 @@
 import { Batcher } from "../concurrency/batcher.js";
+import { runDetached } from "../concurrency/scope.js";
 import { createInvalidError, TallyrodError } from "../errors.js";
 import { generateRandomHex, type Hex } from "../protocol/bytes.js";
 import { type Codec, decode, encode } from "../protocol/codec.js";
@@ -44,6 +45,8 @@ export class SharedState {
       session,
       attestations: [],
     });
+    // Every update stores a conviction, so that the next client of the store fails closed even if it reaches no validator.
+    network.onConviction = () => runDetached(this.update(() => undefined));
   }
 
   /** Gives the network what earlier clients have stored about it, and returns the state. It creates that in an empty store. */

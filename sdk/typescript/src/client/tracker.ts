@@ -4,6 +4,7 @@ import { describeError } from "../protocol/check.js";
 import { describeVersion } from "../protocol/write.js";
 import type { Confirmer } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
+import { askMembers, forceDeletions } from "./forced.js";
 import type { OutboxStore } from "./outbox-store.js";
 import { createNotFoundError, createWithdrawalError } from "./outbox/errors.js";
 import { recordConfirmations, recordProgress } from "./outbox/progress.js";
@@ -15,7 +16,7 @@ import type { Sender } from "./send.js";
 
 const STORE_POLL_INTERVAL_MS = 5000;
 
-/** Works on the outbox in the background: resends pending writes, and follows the others until a consistent epoch covers them. */
+/** Works on the outbox in the background: resends pending writes, forces late deletions, and follows the others until a consistent epoch covers them. */
 export class Tracker {
   /** The latest failure of background work since the outbox was last idle. */
   #lastError: unknown;
@@ -35,6 +36,7 @@ export class Tracker {
     (timer as Partial<{ unref(): void }>).unref?.();
     context.scope.signal.addEventListener("abort", () => clearInterval(timer));
     runDetached(resendWrites(context, outbox, this.sender, onError));
+    runDetached(forceDeletions(context, outbox, this.sender, (...query) => askMembers(context.network, ...query), onError));
     runDetached(this.#followWrites(onError));
   }
 

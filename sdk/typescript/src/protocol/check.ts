@@ -3,6 +3,11 @@ export function check(condition: unknown, message: string): asserts condition {
   if (!condition) throw new Error(message);
 }
 
+/** Reports whether `value` has properties that can be read. */
+export function isObject(value: unknown): boolean {
+  return typeof value === "object" && value !== null;
+}
+
 /** Returns `items[index]`, which must exist. A negative index counts from the end. */
 export function getElement<T>(items: readonly T[], index: number): T {
   const item = items.at(index);

@@ -1,8 +1,9 @@
 // Detects damage to a state directory. LevelDB skips damaged data without an error.
 import { createHash } from "node:crypto";
-import { open, readFile, stat, writeFile } from "node:fs/promises";
+import { open, readdir, readFile, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { ClassicLevel } from "classic-level";
+import { StoreError } from "./store-error.js";
 import type { Changes } from "./store.js";
 
 export type Database = ClassicLevel<string, Uint8Array>;
@@ -95,8 +96,20 @@ async function verifyContent(database: Database, isVerifiable: boolean, minCommi
   await updateMarker(database);
 }
 
-/** Applies `changes` and their checksum atomically and durably. Commits must not overlap. */
-export async function commitChanges(database: Database, changes: Changes): Promise<void> {
+/**
+ * Reports whether no log file of `database` has the commit that ends with `checksum`. On a full disk, LevelDB cannot be opened to ask it.
+ * The header of a log block can split only one half of `checksum`. The database is closed first, because that may flush a buffer.
+ */
+async function lacksCommit(database: Database, checksum: Buffer): Promise<boolean> {
+  await database.close();
+  const logNames = (await readdir(database.location)).filter((name) => name.endsWith(".log"));
+  const logs = await Promise.all(logNames.map((name) => readFile(join(database.location, name))));
+  const halves = [checksum.subarray(0, CHECKSUM_BYTES / 2), checksum.subarray(CHECKSUM_BYTES / 2)];
+  return !logs.some((log) => halves.some((half) => log.includes(half)));
+}
+
+/** Applies `changes` and their checksum atomically and durably. Commits must not overlap. After a failure, `onFailure` runs and the database is closed. */
+export async function commitChanges(database: Database, changes: Changes, onFailure: () => void): Promise<void> {
   if (changes.size === 0) return;
   const [checksum, previousValues] = await Promise.all([readChecksum(database), database.getMany([...changes.keys()])]);
   for (const [index, [key, value]] of [...changes].entries()) {
@@ -105,9 +118,14 @@ export async function commitChanges(database: Database, changes: Changes): Promi
   }
   const commitCount = checksum.readBigUInt64BE(HASH_BYTES) + 1n;
   checksum.writeBigUInt64BE(commitCount, HASH_BYTES);
-  await database.batch(
-    [...new Map(changes).set(CHECKSUM_KEY, checksum)].map(([key, value]) => (value ? { type: "put", key, value } : { type: "del", key })),
-    { sync: true },
-  );
+  await database
+    .batch(
+      [...new Map(changes).set(CHECKSUM_KEY, checksum)].map(([key, value]) => (value ? { type: "put", key, value } : { type: "del", key })),
+      { sync: true },
+    )
+    .catch(async (error: unknown) => {
+      onFailure();
+      throw new StoreError(error, await lacksCommit(database, checksum).catch(() => false));
+    });
   await writeCommitCount(database.location, commitCount).catch(() => undefined); // the old count is still a lower bound
 }

@@ -6,6 +6,7 @@ import { Semaphore } from "../concurrency/semaphore.js";
 import { createInvalidError, TallyrodError } from "../errors.js";
 import { commitChanges, openAndVerify, updateMarker } from "./directory-checksum.js";
 import { lockDirectory } from "./directory-lock.js";
+import { StoreError } from "./store-error.js";
 import type { Store } from "./store.js";
 
 /** An empty database that is opened first. When LevelDB refuses a second open by any thread of a process, it releases that database's file lock. */
@@ -27,10 +28,11 @@ async function waitForClosingStore(realPath: string): Promise<void> {
 
 /** Opens or creates a LevelDB store in the directory `path`, which one process may have open at a time. */
 export async function openDirectoryStore(path: string): Promise<Store> {
-  await mkdir(path, { recursive: true, mode: 0o700 });
-  const realPath = await realpath(path);
-  await waitForClosingStore(realPath);
   const createOpenError = (error: unknown) => createInvalidError(`state directory ${path}`, (error as Error).cause ?? error);
+  const realPath = await mkdir(path, { recursive: true, mode: 0o700 })
+    .then(() => realpath(path))
+    .catch((error: unknown) => Promise.reject(createOpenError(error)));
+  await waitForClosingStore(realPath);
   const releaseLock = await lockDirectory(realPath).catch((error: unknown) => Promise.reject(createOpenError(error)));
   const guard = new ClassicLevel(join(realPath, GUARD_DIRECTORY));
   const unlock = () => guard.close().finally(releaseLock);
@@ -49,7 +51,10 @@ export async function openDirectoryStore(path: string): Promise<Store> {
   const recoverIfNeeded = async () => {
     if (!needsRecovery) return;
     await database.close();
-    ({ database } = await openAndVerify(realPath));
+    // Only the cause of a failed open names the problem.
+    ({ database } = await openAndVerify(realPath).catch((error: unknown) =>
+      Promise.reject(new StoreError((error as Error).cause ?? error, true)),
+    ));
     needsRecovery = false;
   };
   const runRead = <T>(read: () => Promise<T>) => (needsRecovery ? updates.run(() => recoverIfNeeded().then(read)) : read());
@@ -78,10 +83,7 @@ export async function openDirectoryStore(path: string): Promise<Store> {
     update: (key, computeChanges) =>
       updates.run(async () => {
         await recoverIfNeeded();
-        await commitChanges(database, computeChanges(await database.get(key))).catch((error: unknown) => {
-          needsRecovery = true;
-          throw error;
-        });
+        await commitChanges(database, computeChanges(await database.get(key)), () => (needsRecovery = true));
       }),
     markClosing,
     close: () => {

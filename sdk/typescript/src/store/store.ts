@@ -5,7 +5,7 @@ export type Changes = Map<string, Uint8Array | undefined>;
 export interface Store {
   /** Is set if the content ends with the process. */
   readonly isVolatile?: boolean;
-  /** Describes changes that the store found missing when it was opened. The client reports it. */
+  /** Describes changes that the store has found missing. The client reports it before it calls `markUnsavedWrites`. */
   readonly lossReason?: string | undefined;
   /** Notes outside the store whether it holds unsaved writes, so that a later open can detect their loss. */
   markUnsavedWrites?(hasUnsavedWrites: boolean): void;

@@ -2,12 +2,25 @@ import { TallyrodError } from "../../errors.js";
 import { type Hex, ZERO_HASH } from "../../protocol/bytes.js";
 import { describeError } from "../../protocol/check.js";
 import type { Write } from "../../protocol/write.js";
-import { UnknownOutcomeError } from "../results.js";
+import { DeletionForcedError, DeletionPendingError, UnknownOutcomeError } from "../results.js";
 import { canExtendChain, countInFlight, moveWritesUp, needsHolder } from "./chain.js";
 import { createConditionError } from "./errors.js";
+import { listUnresolvedCopies } from "./forced-copy.js";
+import { addForcing, deferFailure, finishDeferredTask, type Forcing, wakeForcing } from "./forcing.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, enqueueWrite, getBaseVersion, type KeyQueue, reopenWrite, stopWrite } from "./queue.js";
-import { computeCost, getStatus, isActive, mayApply, NO_SIGNATURE, omitElement, type OwnWrite, sumCosts } from "./record.js";
+import {
+  awaitsCondition,
+  compareSequences,
+  computeCost,
+  getStatus,
+  isDurable,
+  mayApply,
+  NO_SIGNATURE,
+  omitElement,
+  type OwnWrite,
+  sumCosts,
+} from "./record.js";
 import type { OutboxRequest } from "./request.js";
 import { trackAssignments } from "./savepoint.js";
 import { insertWrite } from "./table.js";
@@ -29,8 +42,6 @@ export interface Mutation {
   /** Is zero for a deletion. */
   valueHash: Hex;
   expectedVersion?: number;
-  /** The version of the deletion's forced copy, while that can apply. */
-  forcedVersion?: number | undefined;
 }
 
 /** The outcome of a mutation or a cancellation. It has no `lastRecord` if no write exists for it. */
@@ -50,8 +61,9 @@ export interface Task extends Mutation {
   submittedAt: number;
   /** Says that the queue's version is from a read by the task's own call. */
   hasRead?: boolean;
-  /** Forbids a version above the known one, whose holder may be that deletion. */
-  precedesForcedDeletion?: boolean;
+  /** Is set for a deletion that the client may force. `deferredError` ends such a task once the members have been asked. */
+  forcing?: Forcing;
+  deferredError?: { cause: unknown };
 }
 
 /** A group of tasks with distinct keys, whose caller waits for their results. */
@@ -72,6 +84,8 @@ export interface OutboxCall {
   repeatedId?: Hex;
   firstRepeatAt?: number;
   isOverdue?: boolean;
+  /** Says that the caller waits for nothing more. The driver sets it before the last {@link detachCall}. */
+  isDetached?: boolean;
   /** The write that the call cancels, and the operation ID of the write that takes its version, if that is needed. */
   canceledWrite?: OwnWrite;
   replacementId?: Hex;
@@ -88,14 +102,26 @@ export function addCall(outbox: Outbox, fields: Partial<OutboxCall>): OutboxCall
   return call;
 }
 
-/** Gives `call` a task that puts `mutation` behind the unresolved writes of its key. */
-export function submitMutation(outbox: Outbox, call: OutboxCall, mutation: Mutation): void {
+/** Gives `call` a task that puts `mutation` behind the unresolved writes of its key. `remainingMs` is infinite for a call without a deadline. */
+export function submitMutation(outbox: Outbox, call: OutboxCall, mutation: Mutation, remainingMs: number): void {
+  const task = addTask(outbox, call, mutation);
+  if (!outbox.forcesDeletions || task.valueHash !== ZERO_HASH) return;
+  const delayMs = Math.min(outbox.forceDelayMs, Math.max(remainingMs / 2, outbox.minForceDelayMs));
+  task.forcing = addForcing(outbox, { keyQueue: task.keyQueue, operationId: task.operationId, firstTask: task }, delayMs);
+}
+
+/** Is {@link submitMutation} without the forcing of a deletion. */
+export function addTask(outbox: Outbox, call: OutboxCall, mutation: Mutation): Task {
   const queue = changeQueue(outbox, mutation.key);
   if (call.requiresConfirmation) queue.retryingCalls.add(call);
   else {
     for (const earlier of queue.retryingCalls) earlier.stopsRetries = true;
     queue.retryingCalls.clear();
   }
+  // The new call may let the copy be offered.
+  const [forced] = listUnresolvedCopies(queue).sort(compareSequences);
+  if (forced?.forcing && !forced.waitingTask && !forced.forcing.mayOffer)
+    wakeForcing(outbox, (forced.forcing.retryAt = Math.min(forced.forcing.retryAt, outbox.now + outbox.minResendDelayMs)));
   const known = outbox.keyVersions.findVersion(mutation.key);
   queue.version = Math.max(queue.version, known.version);
   queue.isVersionRecent = isRecent(outbox, known);
@@ -109,6 +135,7 @@ export function submitMutation(outbox: Outbox, call: OutboxCall, mutation: Mutat
   });
   call.tasks = [...call.tasks, task];
   queue.waitingTasks.push(task);
+  return task;
 }
 
 /** Returns the tasks without a result. */
@@ -122,14 +149,26 @@ export function isNext(outbox: Outbox, task: Task): boolean {
   const count = queue.pendingWrites.length;
   return (
     queue.waitingTasks[0] === task &&
+    !isBehindCopy(task) &&
     (!queue.pendingWrites.at(-1)?.waitingTask ||
       (expectedVersion === undefined && canExtendChain(outbox, queue, count, value?.length ?? 0) && countInFlight(queue) > 0))
   );
 }
 
+/** Reports whether `task` must stay unsigned until a forced copy has an outcome. */
+export function isBehindCopy({ valueHash, expectedVersion, keyQueue }: Task): boolean {
+  return (valueHash !== ZERO_HASH || expectedVersion !== undefined) && listUnresolvedCopies(keyQueue).length > 0;
+}
+
 /** Returns the task's write if that is the next to be sent, for the first time with its signature. */
 export function findUnsent({ ownWrite, keyQueue }: Task): OwnWrite | undefined {
   return ownWrite && !mayApply(ownWrite) && ownWrite === keyQueue.pendingWrites[0] ? ownWrite : undefined;
+}
+
+/** Reports whether the task's write is the next to be sent, although the pending write that it expected is gone. */
+export function lacksExpectedVersion(task: Task): boolean {
+  const unsent = findUnsent(task);
+  return !!unsent && awaitsCondition(unsent) && unsent.knownVersion < (task.expectedVersion ?? 0);
 }
 
 /** Reports whether the next task of a key can be neither signed nor refused without a read. */
@@ -146,15 +185,21 @@ export function advanceTask(outbox: Outbox, task: Task, remainingMs: number): vo
   const { keyQueue: queue, expectedVersion } = task;
   const unsent = findUnsent(task);
   const isConditional = expectedVersion !== undefined;
-  if (unsent && !isConditional && unsent.write.version <= queue.version && !needsHolder(outbox, queue)) moveWritesUp(outbox, queue);
-  else if (unsent && isConditional && expectedVersion < queue.version)
+  if (task.deferredError) finishDeferredTask(outbox, task, task.deferredError.cause);
+  else if (unsent && !isConditional && unsent.write.version <= queue.version && !needsHolder(outbox, queue)) moveWritesUp(outbox, queue);
+  else if (unsent && lacksExpectedVersion(task) && expectedVersion === queue.version)
+    outbox.dirtyWrites.add(Object.assign(unsent, { knownVersion: queue.version }));
+  else if (unsent && isConditional && (expectedVersion < queue.version || (lacksExpectedVersion(task) && task.hasRead)))
     stopWrite(outbox, unsent, createConditionError(queue, expectedVersion));
   else if (isBacklogged(outbox, task, remainingMs)) {
     const message = `key ${JSON.stringify(task.key)} was not written, because its earlier writes used most of the timeout`;
     failTask(outbox, task, new TallyrodError("unavailable", message));
-  } else if (!task.ownWrite && task.precedesForcedDeletion) failTask(outbox, task, createForcedOrderError(task.key));
-  else if (isNext(outbox, task) && !needsRead(outbox, task)) {
-    if (meetsCondition(task)) createWrite(outbox, task);
+  } else if (isNext(outbox, task) && !needsRead(outbox, task)) {
+    if (meetsCondition(task)) {
+      const capacityError = findCapacityError(outbox, task);
+      if (capacityError) failTask(outbox, task, capacityError);
+      else createWrite(outbox, task);
+    }
     // Any other condition holds only if a pending write does not apply.
     else if (isConditional && (expectedVersion < queue.version || expectedVersion > getBaseVersion(queue)))
       failTask(outbox, task, createConditionError(queue, expectedVersion));
@@ -172,7 +217,17 @@ function isBacklogged(outbox: Outbox, task: Task, remainingMs: number): boolean 
   return waitingTasks.length > 1 && waitingTasks[0] === task && writeCount > 0 && remainingMs < MIN_REMAINING_WRITES * writeMs;
 }
 
-function createWrite(outbox: Outbox, task: Task): void {
+/** Returns the error of a task whose write would not fit the outbox. */
+export function findCapacityError(outbox: Outbox, task: Task): TallyrodError | undefined {
+  const unfinishedBytes = outbox.byteCount - sumCosts(outbox.finishedWrites);
+  const cost = computeCost({ write: task, valueByteCount: task.value?.length ?? 0 });
+  if (unfinishedBytes + cost <= outbox.maxByteCount) return undefined;
+  const message = `the outbox holds ${unfinishedBytes} bytes that no consistent epoch covers; ${cost} more would exceed maxOutboxBytes ${outbox.maxByteCount}`;
+  return new TallyrodError("outbox_full", message);
+}
+
+/** Returns the new write of `task`, which is the first waiting one of its key. */
+export function createWrite(outbox: Outbox, task: Task): OwnWrite {
   const { key, valueHash, operationId, keyQueue: queue } = task;
   const created: OwnWrite = {
     sequence: outbox.nextSequence,
@@ -187,66 +242,66 @@ function createWrite(outbox: Outbox, task: Task): void {
       signature: NO_SIGNATURE,
     },
     valueByteCount: task.value?.length ?? 0,
-    ...(task.forcedVersion && { hasForcedCopy: true }),
     state: "pending",
     knownVersion: 0,
     isUnconditional: task.expectedVersion === undefined,
     isReplacement: task.parentCall.canceledWrite !== undefined,
-    waitingTask: task,
+    isLocal: true,
     unstoredValue: task.value,
   };
-  const unfinishedBytes = outbox.byteCount - sumCosts(outbox.finishedWrites);
-  if (unfinishedBytes + computeCost(created) > outbox.maxByteCount) {
-    const message = `the outbox holds ${unfinishedBytes} bytes that no consistent epoch covers; ${computeCost(created)} more would exceed maxOutboxBytes ${outbox.maxByteCount}`;
-    return failTask(outbox, task, new TallyrodError("outbox_full", message));
-  }
-  insertWrite(outbox, (task.ownWrite = created));
-  queue.waitingTasks.shift();
+  attachWrite(task, created);
+  insertWrite(outbox, created);
   enqueueWrite(queue, created);
   reopenWrite(outbox, created, queue.version);
+  return created;
 }
 
-/** Takes the fact that the client is about to force a deletion of `key`, which follows every open put of that key. It changes no record. */
-export function recordForcedDeletion(outbox: Outbox, { key, operationId, version }: Pick<Write, "key" | "operationId" | "version">): void {
-  const queue = outbox.queues.get(key);
-  for (const task of queue ? [...queue.waitingTasks, ...queue.pendingWrites.map(({ waitingTask }) => waitingTask)] : [])
-    if (task?.operationId === operationId) task.forcedVersion = version;
-    else if (task && task.valueHash !== ZERO_HASH && task.expectedVersion === undefined) task.precedesForcedDeletion = true;
+/** Makes `own` the write of `task`, which is the first waiting one of its key. */
+export function attachWrite(task: Task, own: OwnWrite): void {
+  [task.ownWrite, own.waitingTask, own.forcing] = [own, task, task.forcing];
+  if (task.forcing) task.forcing.ownWrite = own;
+  task.keyQueue.waitingTasks.shift();
 }
 
-/** Is the part of {@link recordForcedDeletion} that changes a record. */
-export function markForcedCopy(outbox: Outbox, operationId: Hex): void {
-  const deletion = outbox.writesById.get(operationId);
-  if (!deletion || !(isActive(deletion) || deletion.isStopped)) return;
-  deletion.hasForcedCopy = true;
-  outbox.dirtyWrites.add(deletion);
+/** Fails the unsigned tasks before `deletion`, which could undo its forced copy. */
+export function failEarlierTasks(outbox: Outbox, deletion: Task): void {
+  const { key, keyQueue: queue } = deletion;
+  const message = `key ${JSON.stringify(key)} was not written, because a later deletion of it is forced`;
+  for (const earlier of queue.waitingTasks.slice(0, queue.waitingTasks.indexOf(deletion)))
+    failTask(outbox, earlier, new TallyrodError("unavailable", message));
 }
 
-/** Returns the error of an unsigned put that could undo a forced deletion. */
-export function createForcedOrderError(key: string): TallyrodError {
-  return new TallyrodError("unavailable", `key ${JSON.stringify(key)} was not written, because a later deletion of it is forced`);
-}
-
-/** Ends a call without a running request, whose caller stops waiting. Its signed writes stay pending, and its other mutations are never written. */
+/**
+ * Ends a call without a running request. Its signed writes stay pending, and its other mutations are never written.
+ * Unless the call `isDetached`, its deletions end at a later poll, once the members have been asked.
+ */
 export function detachCall(outbox: Outbox, call: OutboxCall, cause: unknown): void {
-  for (const task of listOpenTasks(call)) {
-    if (task.ownWrite) detachWrite(outbox, task.ownWrite, cause);
-    else failTask(outbox, task, cause);
-  }
+  for (const task of listOpenTasks(call)) if (!deferFailure(outbox, task, cause)) endTask(outbox, task, task.deferredError?.cause ?? cause);
   call.error = cause;
 }
 
-/** Tells the caller of `unresolved`, if it has one, that the outcome is unknown. */
-export function detachWrite(outbox: Outbox, unresolved: OwnWrite, cause: unknown): void {
-  const { problem, waitingTask } = unresolved;
-  if (!waitingTask) return;
+/** Ends the task of `unresolved`, if it has one, with an unknown outcome. A deletion is forced first. */
+export function detachWrite(outbox: Outbox, { waitingTask }: OwnWrite, cause: unknown): void {
+  if (waitingTask && !deferFailure(outbox, waitingTask, cause)) endTask(outbox, waitingTask, cause);
+}
+
+/** Gives up on an open task. The outcome of one with a write is unknown, and any other is never written. */
+export function endTask(outbox: Outbox, task: Task, cause: unknown): void {
+  const { ownWrite: unresolved } = task;
+  if (!unresolved) return failTask(outbox, task, isBehindCopy(task) ? new DeletionPendingError(task.key, { cause }) : cause);
+  if (isDurable(unresolved)) return completeWrite(outbox, unresolved);
   if (unresolved.state === "pending") {
     unresolved.isDetached = true;
     outbox.dirtyWrites.add(unresolved);
   }
-  const error = new UnknownOutcomeError(getStatus(unresolved), cause);
-  if (problem && problem !== cause) error.message += `; earlier error: ${describeError(problem)}`;
+  const error = createOutcomeError(unresolved, cause);
+  if (unresolved.problem && unresolved.problem !== cause) error.message += `; earlier error: ${describeError(unresolved.problem)}`;
   completeWrite(outbox, unresolved, error);
+}
+
+/** Returns the error that describes a write without an outcome. */
+export function createOutcomeError(own: OwnWrite, cause: unknown): UnknownOutcomeError {
+  return new (own.forcedCopy && own.forcing?.isAcknowledged ? DeletionForcedError : UnknownOutcomeError)(getStatus(own), cause);
 }
 
 /** Gives the caller of `completed`, if it has one, its record and `error`. */

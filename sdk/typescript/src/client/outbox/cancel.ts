@@ -4,7 +4,7 @@ import { TallyrodError } from "../../errors.js";
 import { type Hex, ZERO_HASH } from "../../protocol/bytes.js";
 import { describeVersion, getRegistrationKey, type Write } from "../../protocol/write.js";
 import { UnknownOutcomeError } from "../results.js";
-import { type CallResult, type OutboxCall, submitMutation } from "./call.js";
+import { addTask, type CallResult, createOutcomeError, type OutboxCall } from "./call.js";
 import { createNotFoundError, createWithdrawalError } from "./errors.js";
 import type { Outbox } from "./outbox.js";
 import { stopWrite } from "./queue.js";
@@ -15,6 +15,8 @@ import { finishRequest } from "./response.js";
 export function startCancellation(outbox: Outbox, call: OutboxCall, operationId: Hex): void {
   const canceled = (call.canceledWrite = outbox.writesById.get(operationId));
   if (!canceled) call.error = createNotFoundError(operationId);
+  else if (canceled.forcedCopy && canceled.state === "pending")
+    call.error = createOutcomeError(canceled, "it cannot be canceled, because the aggregators may hold it");
   else if (isActive(canceled)) stopWrite(outbox, canceled, createWithdrawalError(canceled.write, "was canceled"));
 }
 
@@ -35,7 +37,7 @@ export function continueCancellation(outbox: Outbox, call: OutboxCall, records: 
   else if (!outbox.signerKey || !(outbox.isOwner || getRegistrationKey(key)))
     call.error = new TallyrodError("unauthorized", "the client has no signer for that key");
   else if (record?.tombstone === false) call.copiedRecord = record;
-  else submitMutation(outbox, call, { operationId: call.replacementId ?? "", key, valueHash: ZERO_HASH, expectedVersion: keyVersion });
+  else addTask(outbox, call, { operationId: call.replacementId ?? "", key, valueHash: ZERO_HASH, expectedVersion: keyVersion });
 }
 
 /** Ends a request of kind "fetch_value". */
@@ -43,7 +45,7 @@ export function finishValueFetch(outbox: Outbox, call: OutboxCall, value: Uint8A
   const copied = call.copiedRecord;
   call.copiedRecord = undefined;
   if (finishRequest(outbox, call).logId === outbox.logId && valueHash === copied?.valueHash && findCanceled(outbox, call))
-    submitMutation(outbox, call, {
+    addTask(outbox, call, {
       operationId: call.replacementId ?? "",
       key: copied.key,
       value,
@@ -58,6 +60,7 @@ export function getCancellationResult({ canceledWrite, error }: OutboxCall): Cal
   const lastRecord = { ...canceledWrite };
   const { state, receipt, write, isRepeated } = lastRecord;
   if (receipt) return { lastRecord, error: new TallyrodError("conflict", `${describeVersion(write)} was applied before it was canceled`) };
+  if (lastRecord.forcedCopy && state === "pending" && error instanceof UnknownOutcomeError) return { lastRecord, error };
   if (isRepeated) error = "its call has made a new write with its value";
   else if (state === "failed") return { lastRecord };
   else if (state === "superseded" || !error) error = "no node proves which write has that version";

@@ -5,10 +5,11 @@ import { getElement } from "../../protocol/check.js";
 import { createChainLink, hasFormat2 } from "../../protocol/write.js";
 import type { OutboxCall } from "./call.js";
 import { createConflictError } from "./errors.js";
+import { listUnresolvedCopies } from "./forced-copy.js";
 import { canRetry } from "./history.js";
 import type { Outbox } from "./outbox.js";
 import { canSign, type KeyQueue, listUnresolved, reopenWrite, stopWrite } from "./queue.js";
-import { mayApply, NO_SIGNATURE, type OwnWrite, type WriteRecord } from "./record.js";
+import { awaitsCondition, mayApply, NO_SIGNATURE, type OwnWrite, type WriteRecord } from "./record.js";
 import { isForEarlierLog } from "./successor.js";
 
 /** Reports whether a running request has the write with its present version, binding and registration. */
@@ -45,6 +46,7 @@ export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, v
     count > 0 &&
     count < outbox.maxChainWrites &&
     hasFormat2(outbox.logBinding) &&
+    listUnresolvedCopies(queue).length === 0 &&
     Math.max(valueByteCount, getElement(queue.pendingWrites, count - 1).valueByteCount) <= outbox.maxChainedValueBytes
   );
 }
@@ -57,8 +59,8 @@ export function canExtendChain(outbox: Outbox, queue: KeyQueue, count: number, v
 export function findChainable(outbox: Outbox, queue: KeyQueue, count: number): OwnWrite | undefined {
   const [previous, next] = [queue.pendingWrites[count - 1], queue.pendingWrites[count]];
   if (!previous || !next || !canExtendChain(outbox, queue, count, next.valueByteCount)) return undefined;
-  // No chain starts behind a write whose call has failed, so the later one can still be canceled at once.
-  if (!previous.waitingTask && !previous.previousSendId && !next.chainedVersions) return undefined;
+  // During an outage no chain starts behind a write whose call has failed, so the later one can still be canceled at once.
+  if (!previous.waitingTask && !previous.previousSendId && !next.chainedVersions && !queue.isDraining) return undefined;
   const isDue = !next.runningSend && next.previousSendId !== previous.sendId && next.isQueued && next.isUnconditional;
   const follows =
     next.write.version === previous.write.version + 1 &&
@@ -126,7 +128,7 @@ export function clearChainedVersions(outbox: Outbox, own: OwnWrite): void {
  */
 export function moveWritesUp(outbox: Outbox, queue: KeyQueue): void {
   for (const pending of queue.pendingWrites) {
-    if (pending.knownVersion >= queue.version) continue;
+    if (pending.knownVersion >= queue.version || (awaitsCondition(pending) && queue.version < pending.write.version)) continue;
     if (canRetry(pending) && !mayApply(pending)) reopenWrite(outbox, pending, queue.version);
     else stopWrite(outbox, pending, createConflictError(queue));
   }
@@ -136,11 +138,15 @@ export function moveWritesUp(outbox: Outbox, queue: KeyQueue): void {
  * Reports whether {@link moveWritesUp} would stop a write of `queue` for a version that an earlier write of the client may hold.
  * The first pending write then keeps its version, and the response to it shows the holder.
  */
-export function needsHolder(outbox: Outbox, { key, version, pendingWrites }: KeyQueue): boolean {
+export function needsHolder(outbox: Outbox, queue: KeyQueue): boolean {
+  const { key, version, pendingWrites } = queue;
   const isEarlier = (own: OwnWrite) => own.write.key === key && own.sequence < getElement(pendingWrites, 0).sequence;
   return (
     pendingWrites.some((pending) => pending.knownVersion < version && (!canRetry(pending) || mayApply(pending))) &&
-    outbox.listedWrites.some((own) => isEarlier(own) && mayApply(own) && (own.write.version === version || isChainedVersion(own, version)))
+    (listUnresolvedCopies(queue).length > 0 ||
+      outbox.listedWrites.some(
+        (own) => isEarlier(own) && mayApply(own) && (own.write.version === version || isChainedVersion(own, version)),
+      ))
   );
 }
 

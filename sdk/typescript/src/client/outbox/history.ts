@@ -1,12 +1,13 @@
-import { getPreviousVersion, hasFormat2, holdsVersion, type Write } from "../../protocol/write.js";
+import { describeVersion, getPreviousVersion, hasFormat2, holdsVersion, type Write } from "../../protocol/write.js";
 import type { WriteReceipt, WriteState } from "../results.js";
 import { completeWrite } from "./call.js";
 import { breakChains, isChainedVersion } from "./chain.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
+import { abandonCopy, clearCopy, listUnresolvedCopies } from "./forced-copy.js";
 import type { Outbox } from "./outbox.js";
 import { confirmWrite } from "./progress.js";
 import { dequeueWrite, type KeyQueue, listUnresolved, reopenWrite, stopWrite } from "./queue.js";
-import { isActive, isSameReceipt, isSameWrite, isUnresolved, type OwnWrite, removeVersions } from "./record.js";
+import { awaitsCondition, isActive, isSameReceipt, isSameWrite, isUnresolved, type OwnWrite, removeVersions } from "./record.js";
 import { isForEarlierLog, mayHaveMovedDown, recordPredecessors } from "./successor.js";
 import { setState } from "./table.js";
 import { isVersionFresh, recordVersion } from "./versions.js";
@@ -41,8 +42,8 @@ export function isMissing(history: KeyHistory, version: number): boolean {
 }
 
 /** Reports whether the write may replace any record, because its caller still waits and has set no condition. */
-export function canRetry({ waitingTask, hasMissingHolder }: OwnWrite): boolean {
-  return waitingTask !== undefined && waitingTask.expectedVersion === undefined && !waitingTask.precedesForcedDeletion && !hasMissingHolder;
+export function canRetry({ waitingTask, precedesForcedCopy, hasMissingHolder }: OwnWrite): boolean {
+  return waitingTask !== undefined && waitingTask.expectedVersion === undefined && !precedesForcedCopy && !hasMissingHolder;
 }
 
 /** Also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid. */
@@ -57,6 +58,9 @@ export function isOwnHolder(own: OwnWrite, holder: Write, isConfirmed: boolean):
 export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHistory): void {
   for (const holder of history.holders) recordHolder(outbox, queue, holder, history.isConfirmed);
   if (!history.isConfirmed) return;
+  for (const own of listUnresolvedCopies(queue))
+    if (own.forcedCopy && isMissing(history, own.forcedCopy.version))
+      abandonCopy(outbox, own, new Error(`no node retains the entry of ${describeVersion(own.forcedCopy)}`));
   for (const version of history.searchedVersions)
     if (isMissing(history, version)) recordMissingVersion(outbox, queue, version, history.isExhaustive);
   for (const { write } of history.holders) {
@@ -78,6 +82,8 @@ function recordSkippedVersions(outbox: Outbox, queue: KeyQueue, holder: Write): 
     if (deletion && isOwnHolder(deletion, holder, true) && own.sequence < deletion.sequence && !own.isStopped && !own.write.tombstone)
       stopWrite(outbox, own, createConflictError(own.write));
   const versions = new Set([getPreviousVersion(holder) + 1, ...skipped.map(({ write }) => write.version)]);
+  for (const { forcedCopy } of listUnresolved(queue))
+    if (forcedCopy && holdsVersion(holder, forcedCopy.version)) versions.add(forcedCopy.version);
   for (const version of [...versions].sort((left, right) => left - right)) {
     breakChains(outbox, queue, version);
     recordTakenVersion(outbox, queue, version);
@@ -90,11 +96,12 @@ function recordHolder(outbox: Outbox, queue: KeyQueue, { write, receipt }: Holde
   if (!own || !isOwnHolder(own, write, isConfirmed)) {
     // The response also has the key's latest entry.
     if (isConfirmed && hasFormat2(outbox.logBinding)) return recordVersion(outbox, queue.key, write.version);
-    outbox.keyVersions.removeVersion(queue.key);
+    outbox.keyVersions.addVersion(queue.key, 0, -Infinity); // It stays a lower bound, so that an old response cannot restore a lower one.
     queue.isVersionRecent = false;
   } else if (isUnresolved(own)) {
     own.write = write;
     if (isConfirmed && isForEarlierLog(outbox, own)) recordPredecessors(outbox, queue, own, receipt);
+    queue.isDraining = true;
     recordReceipt(outbox, queue, own, "receipted", receipt, isConfirmed);
     queue.version = Math.max(queue.version, write.version);
     // An earlier client of the store may have had the receipts of chained writes above a loaded one.
@@ -134,6 +141,8 @@ function followWrite(outbox: Outbox, queue: KeyQueue, own: OwnWrite, version: nu
   for (const later of listUnresolved(queue)) {
     if (later.sequence <= own.sequence) continue;
     if (later.isStopped && later.chainedVersions) outbox.dirtyWrites.add(later);
+    // The original of the store has seen that copy too.
+    if (own.hasForcedCopy && later.isUnconditional) later.copyVersions &&= [later.copyVersions[0], Number.MAX_SAFE_INTEGER];
     later.chainedVersions = removeVersions(later.chainedVersions, version);
     later.knownVersion = Math.max(later.knownVersion, version);
     if (isConfirmed) later.copyVersions = removeVersions(later.copyVersions, version);
@@ -163,13 +172,14 @@ export function recordTakenVersion(outbox: Outbox, queue: KeyQueue, version: num
     if (own.write.version === version && !own.isQueued) {
       own.isQueued = true;
       own.problem = createConflictError(taken);
-      if (own.waitingTask?.forcedVersion === version) [own.waitingTask.forcedVersion, own.hasForcedCopy] = [0, false];
     }
+    if (own.forcedCopy?.version === version) clearCopy(outbox, own);
     if (own.isStopped || own.chainedVersions) continue;
     if (own.hasMissingHolder) stopWrite(outbox, own, own.problem ?? new Error("the write is superseded"));
     else if (version <= own.knownVersion || version > own.write.version) continue;
     // An earlier release has sent it, or a previous log held it.
     else if (!own.isQueued) stopWrite(outbox, own, createWithdrawalError(own.write, `would replace another client's version ${version}`));
+    else if (awaitsCondition(own) && version < own.write.version) outbox.dirtyWrites.add(Object.assign(own, { knownVersion: version }));
     else if (own.waitingTask && canRetry(own)) {
       own.waitingTask.hasRead = false;
       reopenWrite(outbox, own, version);

@@ -4,6 +4,7 @@
 import type { Hex } from "../../protocol/bytes.js";
 import type { Binding, Write } from "../../protocol/write.js";
 import type { OutboxCall } from "./call.js";
+import type { Forcing } from "./forcing.js";
 import { type Backoff, type KeyQueue, settleQueues } from "./queue.js";
 import type { OwnWrite } from "./record.js";
 import { VersionCache } from "./versions.js";
@@ -37,6 +38,19 @@ export interface Limits {
   maxRefusals: number;
   minResendDelayMs: number;
   maxResendDelayMs: number;
+  /** How long the provider may take to confirm a deletion. A call's timeout shortens it to half of that, but not below `minForceDelayMs`. */
+  forceDelayMs: number;
+  minForceDelayMs: number;
+  /** Bounds the deletions that are on their way to the members at once, besides revocations of publishers. */
+  maxForcingSlots: number;
+  /** Bounds the rounds for which a call waits after the provider has failed: queries and offers, for two configurations. */
+  maxFinalRounds: number;
+  /** Separates the rounds in which a running deletion checks whether later writes have made its copy invalid. */
+  acknowledgedPollIntervalMs: number;
+  /** Bounds the backoff between the rounds of a deletion without a caller. */
+  maxForcingDelayMs: number;
+  /** Bounds the age of the answer on which such a deletion offers its copy. */
+  maxOfferAgeMs: number;
 }
 
 /** Configures an outbox. */
@@ -53,6 +67,8 @@ export interface OutboxConfig extends Limits {
   getSignature: (write: Write) => Hex;
   /** Archives every saved write, because another client of the store may not have seen it. */
   archivesAll: boolean;
+  /** Says that the driver answers `isForcingWoken`. */
+  forcesDeletions: boolean;
 }
 
 /** Holds a client's writes until a consistent epoch covers them. */
@@ -75,7 +91,13 @@ export interface Outbox extends OutboxConfig {
   runningCalls: Set<OutboxCall>;
   /** Says that a background call must be polled. The driver clears it. */
   isBackgroundWoken: boolean;
-  /** The keys with an unresolved write, a waiting task or a running request. */
+  /** In order of creation. */
+  forcings: Set<Forcing>;
+  /** Says that the forcings must be polled. */
+  isForcingWoken: boolean;
+  /** The time by which the driver next polls them, if it does. */
+  forcingWakeAt?: number | undefined;
+  /** The keys with an unresolved write, a waiting task, a forcing or a running request. */
   queues: Map<string, KeyQueue>;
   /** What is left of the current round of resending. */
   resendOrder: KeyQueue[];
@@ -110,6 +132,8 @@ export function createOutbox(config: OutboxConfig): Outbox {
     sentCount: 0,
     runningCalls: new Set(),
     isBackgroundWoken: false,
+    forcings: new Set(),
+    isForcingWoken: false,
     queues: new Map(),
     resendOrder: [],
     searchBackoff: { retryAt: 0, retryDelayMs: 0 },

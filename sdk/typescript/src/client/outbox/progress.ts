@@ -1,14 +1,10 @@
 import type { WriteReceipt, WriteState } from "../results.js";
 import type { Outbox } from "./outbox.js";
-import { computeCost, type OwnWrite } from "./record.js";
+import { awaitsConfirmation, computeCost, type OwnWrite } from "./record.js";
 import { saveFields } from "./savepoint.js";
 import { hasWritesToRebind } from "./successor.js";
 import { recordAnswer } from "./response.js";
 import { releaseWrite, setState } from "./table.js";
-
-function awaitsConfirmation(own: OwnWrite): boolean {
-  return own.state === "receipted" && !own.isConfirmed;
-}
 
 /** Records that the receipt of `own` is confirmed. */
 export function confirmWrite(outbox: Outbox, own: OwnWrite): void {

@@ -1,9 +1,12 @@
-import { hasCode } from "../../errors.js";
-import { completeWrite, detachWrite, isNext, type OutboxCall, type Task } from "./call.js";
+import { hasCode, TallyrodError } from "../../errors.js";
+import { describeVersion } from "../../protocol/write.js";
+import { completeWrite, detachWrite, isBehindCopy, isNext, type OutboxCall, type Task } from "./call.js";
 import { findChainStart } from "./chain.js";
 import { createConditionError } from "./errors.js";
+import { awaitsCopy, findHeldVersion, getLimit } from "./forced-copy.js";
+import { type Forcing, settleForcings } from "./forcing.js";
 import type { Outbox } from "./outbox.js";
-import { insertBySequence, isSigned, mayApply, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
+import { awaitsCondition, insertBySequence, isSigned, mayApply, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
 import { evictFinished, removeWrite, setState } from "./table.js";
 
 /** When the next attempt may start, and the delay after that one. */
@@ -30,6 +33,8 @@ export interface KeyQueue extends RetryState {
   stoppedWrites: OwnWrite[];
   /** These follow the pending writes, and are not signed yet. */
   waitingTasks: Task[];
+  /** Those of the key's deletions, with or without a write, in order of creation. */
+  forcings: Forcing[];
   /** The calls that have an open task of the key, and repeat a failed confirmation. */
   retryingCalls: Set<OutboxCall>;
   /** A lower bound of the key's version. */
@@ -38,6 +43,8 @@ export interface KeyQueue extends RetryState {
   isVersionRecent?: boolean;
   /** Says that a request sends or inspects the first pending write. */
   isBusy?: boolean;
+  /** Says that the latest send of the key has ended with a receipt. */
+  isDraining?: boolean;
 }
 
 const INITIAL_RETRY_STATE: RetryState = { refusedBy: [], permanentRefusalCount: 0, maxRequestBytes: Infinity, retryAt: 0, retryDelayMs: 0 };
@@ -61,6 +68,7 @@ export function changeQueue(outbox: Outbox, key: string): KeyQueue {
     pendingWrites: [],
     stoppedWrites: [],
     waitingTasks: [],
+    forcings: [],
     retryingCalls: new Set(),
     version: 0,
   };
@@ -103,9 +111,18 @@ export function needsResend({ pendingWrites: [first], isBusy }: KeyQueue): boole
   return first !== undefined && !first.waitingTask && !first.runningSend && !isBusy;
 }
 
-/** Reports whether only the holders of its `copyVersions` keep a stopped write from its outcome. */
+/** Reports whether only the holders of its `copyVersions`, or a forced copy, keep a stopped write from its outcome. */
 export function needsSearch(queue: KeyQueue): boolean {
-  return queue.stoppedWrites.some((stopped) => !mayApply(stopped));
+  return queue.stoppedWrites.some((stopped) => !mayApply(stopped)) || needsSearchForCopy(queue);
+}
+
+/** Reports whether a stopped write has a copy, or has a version that a copy may have skipped. */
+export function needsSearchForCopy({ stoppedWrites, version }: KeyQueue): boolean {
+  return stoppedWrites.some(
+    (stopped) =>
+      stopped.forcedCopy ??
+      ((!!stopped.precedesForcedCopy || stopped.hasForcedCopy) && mayApply(stopped) && findHeldVersion(stopped, 0) <= version),
+  );
 }
 
 /** Ends the sending of a pending write for good. */
@@ -134,12 +151,14 @@ export function settleQueues(outbox: Outbox): void {
   for (const queue of outbox.unsettledQueues) {
     assignVersions(outbox, queue);
     for (const stopped of queue.stoppedWrites) settleStopped(outbox, queue, stopped);
+    settleForcings(outbox, queue);
+    for (const { waitingTask } of queue.stoppedWrites) if (waitingTask && awaitsCopy(queue)) waitingTask.parentCall.isWoken = true;
     const [nextTask] = queue.waitingTasks;
     for (const woken of [queue.pendingWrites.find(({ waitingTask }) => waitingTask), findChainStart(outbox, queue)])
       if (woken?.waitingTask) woken.waitingTask.parentCall.isWoken = true;
-    if (nextTask && isNext(outbox, nextTask)) nextTask.parentCall.isWoken = true;
+    if (nextTask && (isNext(outbox, nextTask) || isBehindCopy(nextTask))) nextTask.parentCall.isWoken = true;
     outbox.isBackgroundWoken ||= needsResend(queue) || needsSearch(queue);
-    if (listUnresolved(queue).length === 0 && !nextTask && !queue.isBusy) outbox.queues.delete(queue.key);
+    if (listUnresolved(queue).length + queue.forcings.length === 0 && !nextTask && !queue.isBusy) outbox.queues.delete(queue.key);
     outbox.unsettledQueues.delete(queue);
     evictFinished(outbox);
   }
@@ -147,20 +166,29 @@ export function settleQueues(outbox: Outbox): void {
 
 /**
  * Gives each queued write the version after its known one and the previous pending write's. A higher one would
- * let a server keep the write and apply it later. A conditional write whose version would change is stopped instead.
+ * let a server keep the write and apply it later. A write that must keep its version is stopped instead.
  */
 export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
   let previousVersion = 0;
   for (const next of queue.pendingWrites) {
-    let version = Math.max(previousVersion, next.knownVersion) + 1;
-    if (next.isQueued && version !== next.write.version) {
+    // Below the limit of its forced copy, or above that copy, a deletion could apply twice.
+    let version = Math.max(previousVersion + 1, next.knownVersion + 1, getLimit(outbox, next));
+    if (next.forcedCopy && next.isQueued && next.forcedCopy.version < version) {
+      ({ version } = next.forcedCopy);
+      // It counts as sent, so only the holder of that version lets it pass.
+      if (next.write.version === version) outbox.dirtyWrites.add(Object.assign(next, { isQueued: false }));
+    }
+    if (next.isQueued && version !== next.write.version && (version > next.write.version || !awaitsCondition(next))) {
       if (!next.isUnconditional && next.write.version > 0) {
         stopWrite(outbox, next, createConditionError({ key: queue.key, version: version - 1 }, next.write.version - 1));
         continue;
       }
-      // Above its forced copy, a deletion could apply twice. It counts as sent with that version, so only the holder of that lets it pass.
-      const forcedVersion = next.waitingTask?.forcedVersion;
-      if (forcedVersion && forcedVersion <= version) [version, next.isQueued] = [forcedVersion, false];
+      if (next.precedesForcedCopy && next.write.version > 0) {
+        const message = `${describeVersion(next.write)} needs another version, but a later deletion of it is forced`;
+        stopWrite(outbox, next, new TallyrodError("conflict", message));
+        continue;
+      }
+      next.isQueued = !next.isUnconditional || version !== next.forcedCopy?.version;
       next.write = { ...next.write, version, signature: NO_SIGNATURE };
       next.isConfirmed = false;
       next.previousReceipt = undefined;
@@ -174,16 +202,19 @@ export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
 /** Gives a stopped write its outcome once no signature of it can apply, and none may have applied unnoticed. */
 function settleStopped(outbox: Outbox, queue: KeyQueue, stopped: OwnWrite): void {
   const { problem, waitingTask } = stopped;
+  if (stopped.forcedCopy) return;
   if (!mayApply(stopped) && !stopped.copyVersions) {
     const isUnknown = stopped.hasMissingHolder === true || stopped.hasForcedCopy;
     setState(outbox, stopped, isUnknown ? "superseded" : "failed", problem);
-    (isUnknown ? detachWrite : completeWrite)(outbox, stopped, problem);
+    if (isUnknown) detachWrite(outbox, stopped, problem);
+    completeWrite(outbox, stopped, problem);
     stopped.isStopped = false;
     dequeueWrite(queue, stopped);
   } else if (stopped.state !== "withdrawn" && (mayApply(stopped) || hasCode(problem, "withdrawn"))) {
     stopped.isDetached = true;
     setState(outbox, stopped, "withdrawn", problem);
     abortSend(stopped);
+    if (!hasCode(problem, "withdrawn")) detachWrite(outbox, stopped, problem); // Any other error would say that it never applies.
     completeWrite(outbox, stopped, problem);
   } else return;
   // A failed write is not listed if its caller has the problem.
@@ -203,7 +234,7 @@ export function canSign(outbox: Outbox, pending: OwnWrite): boolean {
 
 /** Signs `pending` if it lacks a signature that this outbox can make. */
 export function signIfPossible(outbox: Outbox, pending: OwnWrite): void {
-  if (isSigned(pending) || !canSign(outbox, pending)) return;
+  if (isSigned(pending) || !canSign(outbox, pending) || pending.isForcedOnly) return;
   const unsigned = { ...pending.write };
   delete unsigned.predecessor;
   delete unsigned.chainDepth;

@@ -1,6 +1,7 @@
 import { hashWrite, type Write } from "../../protocol/write.js";
 import type { WriteReceipt, WriteState, WriteStatus } from "../results.js";
 import type { Task } from "./call.js";
+import type { Forcing } from "./forcing.js";
 import type { OutboxRequest } from "./request.js";
 
 /** Marks a queued write whose version has changed, until a client with its signer signs it. */
@@ -45,8 +46,14 @@ export interface WriteRecord {
   isStopped?: boolean;
   /** No node retains the entry of a version that the write may hold. */
   hasMissingHolder?: boolean;
-  /** The aggregators may enforce the deletion, so it can apply although its own signature cannot. */
+  /** A copy other than `forcedCopy` may have applied or may still apply: one of an earlier release, or one without a provable outcome. */
   hasForcedCopy?: boolean;
+  /** The latest signature of the deletion for the members. Its earlier ones have the same version and replace no more. */
+  forcedCopy?: Readonly<Write> | undefined;
+  /** The deletion had no version before `forcedCopy`, and has no ordinary signature beside it. So that copy needs no limit. */
+  isForcedOnly?: boolean;
+  /** A later deletion of the key has had a copy, so the write gets no other version and no new copy. */
+  precedesForcedCopy?: boolean;
   /** The write was canceled, so a call in another client of the store must not repeat its mutation. */
   isCanceled?: boolean;
   /** Another client of the store has failed the write, and its call has repeated the mutation. */
@@ -63,6 +70,12 @@ export interface OwnWrite extends WriteRecord {
   isSentElsewhere?: boolean;
   /** Says that the write is from a store, which may be a copy. */
   isLoaded?: boolean;
+  /** Says that a call of this client has created the write. */
+  isLocal?: boolean;
+  /** Says that the write is archived or deleted. */
+  isRemoved?: boolean;
+  /** Is set for a deletion that the client may force. */
+  forcing?: Forcing;
   /** Is set while a call waits for the write. */
   waitingTask?: Task;
   /** The value of a new write, until the driver has stored it. */
@@ -76,7 +89,7 @@ export interface OwnWrite extends WriteRecord {
 }
 
 /** Returns the bytes that a write takes in the outbox. */
-export function computeCost({ write, valueByteCount }: WriteRecord): number {
+export function computeCost({ write, valueByteCount }: { write: Pick<Write, "key">; valueByteCount: number }): number {
   return RECORD_OVERHEAD_BYTES + write.key.length + valueByteCount;
 }
 
@@ -100,8 +113,13 @@ export function isUnresolved({ state }: WriteRecord): boolean {
   return state === "pending" || state === "withdrawn";
 }
 
+/** Reports whether the write has a receipt that is not confirmed. */
+export function awaitsConfirmation({ state, isConfirmed }: WriteRecord): boolean {
+  return state === "receipted" && !isConfirmed;
+}
+
 /** Reports whether the write has a signature for its present fields. */
-export function isSigned({ write }: WriteRecord): boolean {
+export function isSigned({ write }: Pick<WriteRecord, "write">): boolean {
   return write.signature !== NO_SIGNATURE;
 }
 
@@ -120,6 +138,16 @@ export function isSameReceipt(first: WriteReceipt | undefined, second: WriteRece
 /** Reports whether a server may hold a valid signature of the write. */
 export function mayApply({ isQueued, chainedVersions }: WriteRecord): boolean {
   return !isQueued || chainedVersions !== undefined;
+}
+
+/** Reports whether the write is conditional, unsent and has a caller, so that a read can still show the version that it expects. */
+export function awaitsCondition(own: OwnWrite): boolean {
+  return !!own.waitingTask && !own.isUnconditional && !own.isReplacement && !own.precedesForcedCopy && !mayApply(own);
+}
+
+/** Reports whether the write has a receipt that meets every confirmation policy. */
+export function isDurable({ state, isConfirmed }: WriteRecord): boolean {
+  return state === "saved" || (state === "receipted" && !!isConfirmed);
 }
 
 /** Returns `range` without `version` and all lower ones. */

@@ -1,9 +1,20 @@
 import { TallyrodError } from "../../errors.js";
 import type { Hex } from "../../protocol/bytes.js";
 import { getRegistrationKey, hasFormat2, MAX_VALUE_BYTES } from "../../protocol/write.js";
-import { advanceTask, detachCall, findUnsent, isNext, listOpenTasks, needsRead, type OutboxCall, type Task } from "./call.js";
+import {
+  advanceTask,
+  detachCall,
+  findUnsent,
+  isNext,
+  lacksExpectedVersion,
+  listOpenTasks,
+  needsRead,
+  type OutboxCall,
+  type Task,
+} from "./call.js";
 import { findCanceled } from "./cancel.js";
 import { countInFlight, findChainable, findChainStart, isAwaitedByAnother, mayCarry, prepareSend } from "./chain.js";
+import { awaitsCopy } from "./forced-copy.js";
 import type { Outbox } from "./outbox.js";
 import {
   type Backoff,
@@ -72,9 +83,11 @@ export function pollCall(outbox: Outbox, call: OutboxCall, remainingMs: number):
   if (call.isOverdue) detachCall(outbox, call, new TallyrodError("unavailable", `timeout after ${call.repeatTimeoutMs} ms`));
   for (const task of listOpenTasks(call)) advanceTask(outbox, task, remainingMs);
   settleQueues(outbox);
-  const tasks = listOpenTasks(call);
+  const openTasks = listOpenTasks(call);
+  const tasks = openTasks.filter((task) => !task.deferredError);
   const queues = tasks.map((task) => task.keyQueue);
   if (tasks.length > 0) return startRead(outbox, call, tasks) ?? serveQueues(outbox, call, queues) ?? waitForRetries(outbox, queues);
+  if (openTasks.length > 0) return {};
   const canceled = findCanceled(outbox, call);
   const queue = canceled && outbox.queues.get(canceled.write.key);
   if (!queue) return { isDone: true };
@@ -147,13 +160,15 @@ function listKeys(registered: { key: string }[], read: { key: string }[]): strin
 /** Requests the versions and registrations that `tasks` need, if any. */
 function startRead(outbox: Outbox, call: OutboxCall, tasks: Task[]): PollResult | undefined {
   const readers = tasks.filter((task) =>
-    findUnsent(task) ? !task.hasRead && !isVersionFresh(outbox, task.key) : isNext(outbox, task) && needsRead(outbox, task),
+    findUnsent(task)
+      ? lacksExpectedVersion(task) || (!task.hasRead && !isVersionFresh(outbox, task.key))
+      : isNext(outbox, task) && needsRead(outbox, task),
   );
   if (readers.length === 0) return undefined;
   const unregistered = readers.filter((task) => isNext(outbox, task) && findRegistration(outbox, task.key) === undefined);
   return startRequest(outbox, call, "read", {
     keys: listKeys(unregistered, readers),
-    isOptional: !readers.some((task) => isNext(outbox, task)),
+    isOptional: !readers.some((task) => isNext(outbox, task) || lacksExpectedVersion(task)),
     readers,
   });
 }
@@ -167,6 +182,10 @@ function serveQueues(outbox: Outbox, call: OutboxCall, queues: KeyQueue[]): Poll
   const sendable = [] as KeyQueue[];
   for (const queue of queues) {
     const [first] = queue.pendingWrites;
+    if (awaitsCopy(queue)) {
+      if (!queue.isBusy && queue.retryAt <= outbox.now && !(first && isAwaitedByAnother(first, call))) inspected.push(queue);
+      continue;
+    }
     const next = findChainStart(outbox, queue);
     if (next && !isAwaitedByAnother(next, call)) sendable.push(queue);
     if (!first || first.runningSend || queue.isBusy || queue.retryAt > outbox.now || isAwaitedByAnother(first, call)) continue;
@@ -193,6 +212,7 @@ function startInspection(outbox: Outbox, call: OutboxCall, queues: KeyQueue[], b
       for (let version = first; version <= last && version < first + outbox.maxSearchedVersions; version++) versions.add(version);
       const [firstChained, lastChained] = own.chainedVersions ?? [1, 0];
       for (let version = firstChained; version <= lastChained; version++) versions.add(version);
+      if (own.forcedCopy) versions.add(own.forcedCopy.version);
       if (own.previousReceipt) previousWrites.push({ ...own });
     }
     return { key: queue.key, searchedVersions: [...versions].sort((first, second) => first - second), previousWrites };

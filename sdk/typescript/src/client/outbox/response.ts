@@ -1,12 +1,14 @@
 import { hasCode, TallyrodError } from "../../errors.js";
 import { check, getElement } from "../../protocol/check.js";
-import { describeVersion, getRegistrationKey, hasFormat2, type Write } from "../../protocol/write.js";
+import { describeVersion, getPreviousVersion, getRegistrationKey, hasFormat2, type Write } from "../../protocol/write.js";
 import { FORBIDDEN_STATUS, getHttpStatus, NO_SPACE_STATUS, TOO_LARGE_STATUS } from "../../routing/status-error.js";
 import { UnconfirmedError, type WriteReceipt } from "../results.js";
 import { completeWrite, detachCall, detachWrite, failTask, type OutboxCall } from "./call.js";
 import { continueCancellation } from "./cancel.js";
 import { clearChainedVersions, isAwaitedByAnother } from "./chain.js";
 import { createWithdrawalError } from "./errors.js";
+import { awaitsCopy, examineCopy } from "./forced-copy.js";
+import { needsForcing } from "./forcing.js";
 import { canRetry, type Holder, isMissing, type KeyHistory, recordHistory, searchCopyVersions } from "./history.js";
 import type { Outbox } from "./outbox.js";
 import {
@@ -15,12 +17,13 @@ import {
   changeQueue,
   type KeyQueue,
   listUnresolved,
+  needsSearchForCopy,
   postponeRetry,
   reopenWrite,
   resetRetries,
   stopWrite,
 } from "./queue.js";
-import { isActive, isSameWrite, isSigned, NO_SIGNATURE, type OwnWrite, sumCosts } from "./record.js";
+import { isActive, isDurable, isSameWrite, isSigned, NO_SIGNATURE, type OwnWrite, sumCosts } from "./record.js";
 import type { OutboxRequest } from "./request.js";
 import { closeGap, hasStoppedWrites, isForEarlierLog, moveWritesDown, rebindWrite, recordSavedInPreviousLog } from "./successor.js";
 import { recordRegistration, recordVersion } from "./versions.js";
@@ -35,7 +38,7 @@ export interface SendAnswer {
 }
 
 /** What a confirmed read of a key's registration, and then of the key, has shown. */
-interface Inspection extends KeyHistory {
+export interface Inspection extends KeyHistory {
   /** Is undefined for a key that was never written. */
   record: Write | undefined;
   version: number;
@@ -99,6 +102,7 @@ export function finishSend(outbox: Outbox, call: OutboxCall, isConfirmed: boolea
   for (const [index, sent] of send.sentWrites.entries()) {
     if (answer && isUnanswered(send, sent, index)) {
       const queue = changeQueue(outbox, sent.write.key);
+      queue.isDraining = false;
       sent.isRefused = true;
       sent.problem = answer.refusals[index] ?? new Error("a response that is not confirmed shows another write with this version");
       queue.refusedBy = [...queue.refusedBy, answer.replicaUrl ?? ""].slice(-outbox.maxRefusals);
@@ -130,9 +134,10 @@ export function failRequest(outbox: Outbox, call: OutboxCall, error: unknown, is
   if (!goesOn && !isRetryable && !failed.isAborted) detachCall(outbox, call, error);
 }
 
-/** Reports whether `pending` is a deletion without a call, which is forced only as long as it is not withdrawn. */
-function awaitsEnforcement(outbox: Outbox, pending: OwnWrite): boolean | undefined {
-  return !pending.waitingTask && pending.write.tombstone && pending.isUnconditional && !pending.isReplacement && canSign(outbox, pending);
+/** Reports whether `pending` is a deletion that is forced only as long as it is not withdrawn. */
+function awaitsEnforcement(outbox: Outbox, pending: OwnWrite): boolean {
+  const isResent = !pending.waitingTask && pending.write.tombstone && !!pending.isUnconditional && !pending.isReplacement;
+  return canSign(outbox, pending) && (isResent || (needsForcing(outbox, pending) && hasFormat2(pending.write.binding)));
 }
 
 /** Reports whether the call goes on. One write may be the reason for `error`, so the writes of the request are next sent in halves. */
@@ -143,10 +148,11 @@ function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean 
     if (!isUnanswered(send, sent, index)) {
       if (isActive(sent) && sent.previousSendId) sent.problem = error;
       // The response to another request has shown it.
-      else if (sent.state === "saved" || (sent.state === "receipted" && sent.isConfirmed)) completeWrite(outbox, sent);
+      else if (isDurable(sent)) completeWrite(outbox, sent);
       continue;
     }
     const queue = changeQueue(outbox, sent.write.key);
+    queue.isDraining = false;
     sent.isRefused = lacksSpace || (isTooLarge && isSingle);
     sent.problem = error;
     if (!isSingle && (hasCode(error, "refused") || cost > outbox.minSplitBytes)) queue.maxRequestBytes = cost >> 1;
@@ -193,7 +199,8 @@ export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], 
     });
   }
   if (read.kind === "inspect" && read.busyQueues.length === 0) {
-    outbox.searchBackoff = { retryAt: 0, retryDelayMs: 0 };
+    if (read.searches.some(({ key }) => needsSearchForCopy(changeQueue(outbox, key)))) postponeRetry(outbox, outbox.searchBackoff);
+    else outbox.searchBackoff = { retryAt: 0, retryDelayMs: 0 };
     continueCancellation(outbox, call, records);
   }
 }
@@ -209,7 +216,8 @@ function hasLaterRegistration(found: Inspection, { write }: OwnWrite): boolean {
 
 function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: boolean, found: Inspection): void {
   const [first] = queue.pendingWrites;
-  const refused = examinesRefusal && first?.isRefused ? first : undefined;
+  const isForCopy = examinesRefusal && awaitsCopy(queue);
+  const refused = examinesRefusal && !isForCopy && first?.isRefused ? first : undefined;
   if (refused) {
     if (!isSigned(refused)) queue.permanentRefusalCount = outbox.maxRefusals;
     else if (isForEarlierLog(outbox, refused)) queue.permanentRefusalCount++; // No replica accepts it, so it is not sent.
@@ -221,9 +229,11 @@ function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: bool
   }
   recordHistory(outbox, queue, found);
   recordVersion(outbox, queue.key, found.version);
-  for (const own of listUnresolved(queue))
+  for (const own of listUnresolved(queue)) {
     if (found.version < (own.chainedVersions?.[0] ?? 0) && (hasLaterRegistration(found, own) || isForEarlierLog(outbox, own)))
       clearChainedVersions(outbox, own);
+    examineCopy(outbox, own, found);
+  }
   if (refused?.isRefused) examineRefusal(outbox, queue, refused, found);
   assignVersions(outbox, queue); // It may stop further writes, which this inspection can decide.
   for (const stopped of queue.stoppedWrites) {
@@ -232,7 +242,9 @@ function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: bool
     const next = stopped.copyVersions?.[0] ?? 0;
     if (next > found.version || (stopped.hasMissingHolder && isMissing(found, next - 1))) stopped.copyVersions = undefined;
     stopped.isQueued ||= isRevoked(found, stopped);
+    examineCopy(outbox, stopped, found);
   }
+  if (isForCopy && awaitsCopy(queue)) postponeRetry(outbox, queue);
 }
 
 /** Decides about the first pending write of `queue`, which was refused and which no holder has resolved. */
@@ -256,7 +268,12 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
         refused,
         new TallyrodError("unauthorized", `the registration changed before ${describeVersion(write)} was applied`),
       );
-  } else if (isForEarlierLog(outbox, refused) && found.version + 1 === write.version) rebindWrite(outbox, queue, refused, found.record);
+  } else if (
+    isForEarlierLog(outbox, refused) &&
+    found.version === getPreviousVersion(write) &&
+    !(write.forced && refused.precedesForcedCopy)
+  )
+    rebindWrite(outbox, queue, refused, found.record);
   // The migration has lost the known version, and the caller cannot wait for its return.
   else if (isForEarlierLog(outbox, refused) && canRetry(refused)) reopenWrite(outbox, refused, found.version);
   else if (isForEarlierLog(outbox, refused) && hasStoppedWrites(queue, found.version, refused)) moveWritesDown(queue, found.version);
@@ -284,7 +301,9 @@ function examineRefusal(outbox: Outbox, queue: KeyQueue, refused: OwnWrite, foun
  * then take a lower version: it still replaces only a version that its caller knew, and the key ends as if all had applied.
  */
 function releaseDeletion(outbox: Outbox, queue: KeyQueue, keyVersion: number): boolean {
-  const deletions = queue.pendingWrites.filter((later) => later.write.tombstone && !later.isReplacement && canSign(outbox, later));
+  const deletions = queue.pendingWrites.filter(
+    (later) => later.write.tombstone && !later.isReplacement && canSign(outbox, later) && (!later.forcedCopy || later.isUnconditional),
+  );
   for (const deletion of deletions) {
     deletion.isUnconditional = true;
     outbox.dirtyWrites.add(deletion);

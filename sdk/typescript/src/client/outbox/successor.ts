@@ -2,6 +2,7 @@ import type { Hex } from "../../protocol/bytes.js";
 import type { Binding, Write } from "../../protocol/write.js";
 import type { WriteReceipt } from "../results.js";
 import { createWithdrawalError } from "./errors.js";
+import { trackDeletion } from "./forcing.js";
 import { recordReceipt, recordTakenVersion } from "./history.js";
 import type { Outbox } from "./outbox.js";
 import { removeSaved } from "./progress.js";
@@ -33,6 +34,8 @@ export function replaceLog(outbox: Outbox, logId: Hex, binding: Binding | undefi
     for (const task of queue.waitingTasks) task.hasRead = false;
   }
   for (const call of outbox.runningCalls) call.copiedRecord = undefined;
+  for (const forcing of outbox.forcings)
+    Object.assign(forcing, { isAcknowledged: false, isIdle: false, mayOffer: false, claimedVersion: 0 });
 }
 
 /**
@@ -69,6 +72,7 @@ export function moveWrites(
     own.knownVersion = inferKnownVersion(queue, own);
     outbox.dirtyWrites.add(own);
   }
+  for (const own of outbox.listedWrites) trackDeletion(outbox, own);
   removeSaved(outbox, (receipt) => receipt.log !== outbox.logId, true); // No node may prove their receipts any more.
 }
 

@@ -3,6 +3,7 @@ import { UnconfirmedError, type WriteState } from "../results.js";
 import { completeWrite, detachWrite } from "./call.js";
 import { isEvictable } from "./chain.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
+import { needsForcing, trackDeletion } from "./forcing.js";
 import type { Outbox } from "./outbox.js";
 import { changeQueue, dequeueWrite, enqueueWrite, inferKnownVersion, type KeyQueue } from "./queue.js";
 import {
@@ -31,7 +32,7 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     const known = outbox.writesById.get(record.write.operationId);
     saveFields(outbox, [known]);
     if (known) unlinkWrite(outbox, known);
-    const loaded: OwnWrite = Object.assign(known ?? {}, record, { isLoaded: true });
+    const loaded: OwnWrite = Object.assign(known ?? {}, record, { isLoaded: true, isRemoved: record.isArchived });
     const receiptedVersion = receiptedVersions.get(queue.key) ?? 0;
     if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
@@ -43,6 +44,7 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(outbox, queue, loaded, receiptedVersion);
     enqueueWrite(queue, loaded);
     if (loaded.waitingTask && !isActive(loaded)) completeSharedWrite(outbox, loaded);
+    trackDeletion(outbox, loaded);
   }
 }
 
@@ -63,6 +65,9 @@ function assumeCopiedStore(outbox: Outbox, queue: KeyQueue, loaded: OwnWrite, re
       loaded.state === "pending" && hasFormat2(outbox.logBinding) && queue.pendingWrites.some((earlier) => earlier.mayBeRetried);
     last = loaded.mayBeRetried || followsRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
   }
+  // The original may have forced a deletion since, and moved the later writes above that.
+  if ((needsForcing(outbox, loaded) || queue.forcings.length > 0) && loaded.isUnconditional && hasFormat2(loaded.write.binding))
+    last = Number.MAX_SAFE_INTEGER;
   const [storedFirst, storedLast] = loaded.copyVersions ?? [first, last];
   loaded.copyVersions = [Math.min(first, storedFirst), Math.max(last, storedLast)];
   loaded.isDetached = true;
@@ -76,7 +81,8 @@ export function completeSharedWrite(outbox: Outbox, decided: OwnWrite): void {
   else if (state === "failed") completeWrite(outbox, decided, createConflictError(write));
   else if (state === "saved" || (state === "receipted" && (decided.isConfirmed || !decided.waitingTask?.parentCall.requiresConfirmation)))
     completeWrite(outbox, decided);
-  else if (!decided.runningSend) detachWrite(outbox, decided, UNCONFIRMED_ELSEWHERE);
+  // A copy can still give it a receipt.
+  else if (!decided.runningSend && !(state === "pending" && decided.forcedCopy)) detachWrite(outbox, decided, UNCONFIRMED_ELSEWHERE);
 }
 
 /** Adds a write to the outbox's lists, but not to its queue. */
@@ -108,6 +114,8 @@ export function removeWrite(outbox: Outbox, removed: OwnWrite, shouldArchive: bo
 /** Archives or deletes a write that is in no list. */
 export function releaseWrite(outbox: Outbox, released: OwnWrite, shouldArchive: boolean): void {
   outbox.dirtyWrites.add(released);
+  saveFields(outbox, [released]);
+  released.isRemoved = true;
   if (!shouldArchive) return indexWrite(outbox, released.write.operationId, undefined);
   const archivedWrites = changeArchive(outbox);
   released.isArchived = true;
