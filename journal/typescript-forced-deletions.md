@@ -1,0 +1,28 @@
+# Forced deletions in the TypeScript outbox
+
+**Problem.** An independent, model-run test showed six ways in which the TypeScript SDK's separate enforcer went wrong. Two were its own, and needed no fault. A put that was between the enforcer's check and the outbox applied after a later deletion, in 8 of 44 forced deletions. With a second tab, a transaction that lost a race rolled back the enforcer's marks, and up to 17 puts did.
+
+**Decision.** Port [the Go core's rules](forced-deletions-in-the-outbox.md), file by file, and let its traces bind the port. `forced.ts` only performs rounds. Every fact about a copy now changes inside a transaction, so a rollback undoes all of it or none.
+
+## What the traces do not cover
+
+| Difference from Go | Rule |
+| --- | --- |
+| A result leaves a transaction only after its commit | The driver needs no commit count. A round that offers a copy cannot precede the commit of that copy |
+| Signatures are asynchronous | The event runs again with the signature, so the random skip is drawn before it. A round whose signer fails ends as one without responses |
+| A failed commit is undone in memory, but may be stored | A deletion's call now outlasts such a failure. `adoptRecord` gives the stored entry back to its task, which would otherwise create a second one with the same operation ID |
+| Several tabs | Each forces every deletion of the store, and the revision lets only one record a copy. A mutation that is repeated under a new operation ID gets a new forcing. A write before a copy is never repeated |
+| Calls waited in a mutex for each other's commit | They enter the core at once, so a deletion behind 200 puts is timed from its call |
+
+A tab without the call stops a forced deletion that loses its version, where the calling tab would have raised its limit. The call then ends `unknown_outcome` with `superseded`. That is true, but the application must repeat it.
+
+## What the port's model found
+
+The model got four members, one of which lies, outages of the servers and longer calls. It also checks that a copy is stored before it is offered, and that some call has reported every applied deletion.
+
+- The first Go draft let a deletion that was shed from a backlog wait for the members. With unreachable members, 0 of the last 30 calls succeeded instead of 30. It now fails at once.
+- The first fix of false conflicts stored a conditional write above a gap. Another tab's load closed the gap by inference, and the write applied after a later call.
+- [A search was not woken](bug-typescript-search-is-not-woken.md).
+- A wrong lead: a copy applied after its deletion had failed. The model's log checked the registration's version, but not its signer.
+
+**Cost.** The bundle grew from 69.2 to about 74 KB gzipped, with this round's other fixes. The IndexedDB database has version 4, because an older tab cannot read an entry with a copy.
