@@ -180,10 +180,7 @@ export class Model {
       await scope
         .run(put, { timeoutMs: 100_000 })
         .catch((error: unknown) =>
-          this.#check(
-            hasCode(error, "unknown_outcome") && (error as UnknownOutcomeError).write.state === "superseded",
-            `the last put fails: ${String(error)}`,
-          ),
+          this.#check(error instanceof UnknownOutcomeError && error.write.state === "superseded", `the last put fails: ${String(error)}`),
         );
     }
   }

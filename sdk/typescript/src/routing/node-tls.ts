@@ -2,6 +2,7 @@ import { once } from "node:events";
 import { isIP } from "node:net";
 import * as tls from "node:tls";
 import type { Hex } from "../protocol/bytes.js";
+import { connectTcp, resolveAddresses } from "./node-tcp.js";
 import { openTunnel } from "./node-tunnel.js";
 import type { SessionCache } from "./transport.js";
 
@@ -36,22 +37,20 @@ export async function connectTls(
   const session = sessions.get(sessionKey);
   const timeout = new AbortController();
   let timer: ReturnType<typeof setTimeout> | undefined;
-  const startTimer = () => (timer ??= setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref());
   let socket: tls.TLSSocket | undefined;
   try {
     const tunnel = await openTunnel(address, AbortSignal.timeout(TUNNEL_TIMEOUT_MS));
+    const addresses = tunnel ? [] : await resolveAddresses(host);
+    timer = setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref();
     socket = tls.connect({
       host,
-      port,
-      socket: tunnel,
+      socket: tunnel ?? (await connectTcp(addresses, port, timeout.signal)),
       servername: isIP(host) ? undefined : host,
       session: session && Buffer.from(session),
       ALPNProtocols: pinnedKey ? [...protocols, PINNED_PROTOCOL] : protocols,
       minVersion: "TLSv1.3",
       rejectUnauthorized: false, // verifyPeer decides
     });
-    if (tunnel ?? isIP(host)) startTimer();
-    else socket.once("lookup", startTimer);
     await once(socket.setNoDelay().unref(), "secureConnect", { signal: timeout.signal });
     verifyPeer(socket, pinnedKey);
     return socket.on("session", (ticket) => sessions.set(sessionKey, ticket));

@@ -227,7 +227,7 @@ export function finishRound(outbox: Outbox, deletionId: Hex, answer: MemberAnswe
   if (forcing.mayOffer && !(round.offeredCopy && copy && isSameWrite(round.offeredCopy, copy))) return;
   forcing.mayOffer = false;
   if (getCaller(forcing))
-    forcing.retryAt += forcing.isAcknowledged || (forcing.isIdle as boolean) ? outbox.acknowledgedPollIntervalMs : minResendDelayMs;
+    forcing.retryAt += forcing.isAcknowledged || forcing.isIdle ? outbox.acknowledgedPollIntervalMs : minResendDelayMs;
   else if (forcing.claimedVersion === previousVersion || !findEarlierWrite(forcing))
     forcing.retryAt += forcing.retryDelayMs = Math.min(Math.max(2 * forcing.retryDelayMs, minResendDelayMs), outbox.maxForcingDelayMs);
 }
