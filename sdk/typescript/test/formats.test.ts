@@ -39,7 +39,7 @@ const outboxWrite: OutboxEntry = {
   state: "saved",
   predecessorId: undefined,
   hasForcedCopy: undefined,
-  forcedFacts: undefined,
+  orderingFacts: undefined,
   order: undefined,
   facts: undefined,
   receipt: { log: getHex(), head: createHead(), index: getNumber(), leafHash: getHex() },
@@ -151,7 +151,7 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     forcedEntry: encodeVersioned(OutboxEntry, {
       ...decode(OutboxEntry, encodeRecord(convertEntry(outboxWrite, false))),
       hasForcedCopy: false,
-      forcedFacts: { forcedCopy: { ...write, version: 109 }, precedesForcedCopy: true, isForcedOnly: false },
+      orderingFacts: { forcedCopy: { ...write, version: 109 }, precedesForcedCopy: true, isForcedOnly: false, hasGap: true },
     }),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);

@@ -342,7 +342,7 @@ export class Model {
 
   #recordCopies(changes: Changes): Changes {
     for (const [storeKey, stored] of this.provider.hasMembers ? changes : []) {
-      const copy = stored && storeKey.startsWith("write/") ? decode(OutboxEntry, stored).forcedFacts?.forcedCopy : undefined;
+      const copy = stored && storeKey.startsWith("write/") ? decode(OutboxEntry, stored).orderingFacts?.forcedCopy : undefined;
       if (!copy) continue;
       this.#forcedKeys.set(copy.operationId, copy.key);
       this.#storedCopies.add(copy.signature);

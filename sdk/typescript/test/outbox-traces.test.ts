@@ -44,6 +44,7 @@ const FLAGS = [
   "hasForcedCopy",
   "precedesForcedCopy",
   "isForcedOnly",
+  "hasGap",
 ] as const;
 const ERROR_CODES = Object.entries<ErrorCode>({
   conflict: "conflict",

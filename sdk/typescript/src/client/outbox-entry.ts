@@ -63,7 +63,7 @@ export const OutboxEntry = versioned(
       }),
     ),
     hasForcedCopy: trailing(bool),
-    forcedFacts: trailing(struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag })),
+    orderingFacts: trailing(struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag, hasGap: flag })),
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
@@ -86,20 +86,30 @@ export function convertState(state: Outcome["state"]): WriteState {
 
 /** Returns the stored form of `record`. */
 export function encodeRecord(record: WriteRecord): Uint8Array {
-  const hasForcedFacts = !!record.forcedCopy || record.precedesForcedCopy;
+  const hasOrderingFacts = [record.forcedCopy, record.precedesForcedCopy, record.hasGap].some(Boolean);
   return encode(OutboxEntry, {
     ...record,
     predecessorId: NO_PREDECESSOR,
     order: record,
     facts: record,
-    hasForcedCopy: hasForcedFacts || record.hasForcedCopy ? !!record.hasForcedCopy : undefined,
-    forcedFacts: hasForcedFacts ? record : undefined,
+    hasForcedCopy: hasOrderingFacts || record.hasForcedCopy ? !!record.hasForcedCopy : undefined,
+    orderingFacts: hasOrderingFacts ? record : undefined,
   } as OutboxEntry);
 }
 
 /** Converts the entry of any release. One without `order` gets the sequence number 0, until {@link orderRecords}. */
 export function convertEntry(
-  { write, valueByteCount, state, receipt, predecessorId = NO_PREDECESSOR, order, facts, hasForcedCopy = false, forcedFacts }: OutboxEntry,
+  {
+    write,
+    valueByteCount,
+    state,
+    receipt,
+    predecessorId = NO_PREDECESSOR,
+    order,
+    facts,
+    hasForcedCopy = false,
+    orderingFacts,
+  }: OutboxEntry,
   isArchived: boolean,
 ): WriteRecord {
   const isUnconditional = predecessorId !== NO_PREDECESSOR;
@@ -118,7 +128,8 @@ export function convertEntry(
     forcedCopy: undefined,
     precedesForcedCopy: false,
     isForcedOnly: false,
-    ...forcedFacts,
+    hasGap: false,
+    ...orderingFacts,
   };
   if (facts) return record;
   record.isQueued = state === "queued" || !isSigned(record);

@@ -210,7 +210,7 @@ export function finishRound(outbox: Outbox, deletionId: Hex, answer: MemberAnswe
   const forcing = [...outbox.forcings].find((running) => running.runningRound?.deletionId === deletionId);
   if (!forcing?.runningRound) return;
   const { runningRound: round, claimedVersion: previousVersion } = forcing;
-  const { now, minResendDelayMs } = outbox;
+  const { now } = outbox;
   forcing.runningRound = undefined;
   forcing.isIdle = forcing.isUnanswered = false;
   forcing.remainingRounds = Math.max(0, forcing.remainingRounds - 1);
@@ -222,7 +222,12 @@ export function finishRound(outbox: Outbox, deletionId: Hex, answer: MemberAnswe
   if (!isForcible(outbox, forcing) || round.logId !== outbox.logId) return;
   if (answer.claims.length < (answer.quorum || 1)) forcing.isUnanswered = !!round.offeredCopy && !forcing.isAcknowledged && !!caller;
   else recordMemberAnswer(outbox, forcing, round, answer);
+  scheduleNextRound(outbox, forcing, round, previousVersion);
+}
 
+/** Postpones `retryAt`, unless `round` has left a new copy to offer, or a new version to ask about. */
+function scheduleNextRound(outbox: Outbox, forcing: Forcing, round: ForceRound, previousVersion: number): void {
+  const { minResendDelayMs } = outbox;
   const copy = forcing.ownWrite?.forcedCopy;
   if (forcing.mayOffer && !(round.offeredCopy && copy && isSameWrite(round.offeredCopy, copy))) return;
   forcing.mayOffer = false;

@@ -178,7 +178,9 @@ export function assignVersions(outbox: Outbox, queue: KeyQueue): void {
       // It counts as sent, so only the holder of that version lets it pass.
       if (next.write.version === version) outbox.dirtyWrites.add(Object.assign(next, { isQueued: false }));
     }
-    if (next.isQueued && version !== next.write.version && (version > next.write.version || !awaitsCondition(next))) {
+    const hasGap = version < next.write.version && awaitsCondition(next);
+    if (hasGap !== !!next.hasGap) outbox.dirtyWrites.add(Object.assign(next, { hasGap }));
+    if (next.isQueued && version !== next.write.version && !hasGap) {
       if (!next.isUnconditional && next.write.version > 0) {
         stopWrite(outbox, next, createConditionError({ key: queue.key, version: version - 1 }, next.write.version - 1));
         continue;

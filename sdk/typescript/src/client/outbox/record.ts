@@ -54,6 +54,8 @@ export interface WriteRecord {
   isForcedOnly?: boolean;
   /** A later deletion of the key has had a copy, so the write gets no other version and no new copy. */
   precedesForcedCopy?: boolean;
+  /** The pending write that this conditional one expected is gone, so its version does not imply its `knownVersion`. */
+  hasGap?: boolean;
   /** The write was canceled, so a call in another client of the store must not repeat its mutation. */
   isCanceled?: boolean;
   /** Another client of the store has failed the write, and its call has repeated the mutation. */

@@ -37,7 +37,7 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
     // The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
-    if (isActive(loaded)) {
+    if (isActive(loaded) && !loaded.hasGap) {
       loaded.knownVersion = Math.max(loaded.knownVersion, inferKnownVersion(queue, loaded));
       loaded.chainedVersions = removeVersions(loaded.chainedVersions, loaded.knownVersion);
     }
@@ -114,8 +114,10 @@ export function removeWrite(outbox: Outbox, removed: OwnWrite, shouldArchive: bo
 /** Archives or deletes a write that is in no list. */
 export function releaseWrite(outbox: Outbox, released: OwnWrite, shouldArchive: boolean): void {
   outbox.dirtyWrites.add(released);
-  saveFields(outbox, [released]);
-  released.isRemoved = true;
+  if (!released.isArchived) {
+    saveFields(outbox, [released]);
+    released.isRemoved = true;
+  }
   if (!shouldArchive) return indexWrite(outbox, released.write.operationId, undefined);
   const archivedWrites = changeArchive(outbox);
   released.isArchived = true;
