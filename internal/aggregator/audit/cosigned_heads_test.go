@@ -151,3 +151,19 @@ func TestEndedOmissionAndFalseReportsOnlyDelayAVerdict(t *testing.T) {
 		})
 	}
 }
+
+// Member 3 shows members 0 and 1 another proposed branch, and is then silent. The verdict needs the reports of member 2, which has cosigned neither.
+func TestMemberBehindItsPeersFollowsTheirOverdueReports(t *testing.T) {
+	c := newCluster(t, 0)
+	proposal, faulty := forkPadded(c.server, 3), c.members[3]
+	proposeLog(proposal, c.members[:2]...)
+	summary := faulty.core.Summarize(false)
+	summary.LastHead = protocol.TreeHead{Size: proposal.Size(), Root: protocol.Hash{1}}
+	summary.Proposal, faulty.core = c.signProposal(summary.LastHead), nil
+	for _, m := range c.members[:2] {
+		m.core.Cosign()
+		m.core.ReceiveSummary(faulty.key.Public(), summary)
+	}
+	c.finishEpoch(1)
+	c.requireOutcomes("unverified:commitment_missing", "unverified:commitment_missing")
+}
