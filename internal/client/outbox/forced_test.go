@@ -428,6 +428,28 @@ func TestCancellationBeforeTheCopyPreventsIt(t *testing.T) {
 	h.expectEntries("[first kept]")
 }
 
+func TestWithdrawnDeletionIsNotForced(t *testing.T) {
+	h := newForcingHarness(t)
+	_, id := h.startDeletion(true)
+	h.expectEqual("state", h.withdraw(id).State, outbox.Withdrawn)
+	h.forceFor(time.Minute)
+	h.expectEqual("copy count", len(h.offered), 0)
+}
+
+// The deletion has lost a version and is unsent again, when the application reads a write that has followed its copy.
+func TestDeletionIsNotSignedAboveItsCopy(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.writeAsOtherClient("key", "other")
+	h.forceFor(4 * time.Second)
+	h.performRequest(call, h.poll(call).Request)
+	h.applyCopies()
+	h.writeAsOtherClient("key", "later")
+	h.handle(outbox.VersionRead{Key: "key", Version: uint64(len(h.log["key"]))})
+	h.expectError(h.finishCall(call)[0].Err, nil)
+	h.expectEntries("[first other deleted later]")
+}
+
 func TestDeletionWithACopyCannotBeCanceled(t *testing.T) {
 	forEachForm(t, func(h *forcingHarness, _ outbox.CallID, id protocol.OperationID) {
 		h.storeCopy()
