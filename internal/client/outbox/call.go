@@ -157,7 +157,11 @@ func (o *Outbox) advanceTask(t *task, remainingTime time.Duration) {
 		o.failTask(t, fmt.Errorf("key %q was not written, because its earlier writes used most of the timeout: %w", t.Key, clienterror.ErrUnavailable))
 	case !o.isNext(t) || o.needsRead(t):
 	case !t.IsConditional || t.ExpectedVersion == queue.getBaseVersion():
-		o.createWrite(t)
+		if err := o.checkCapacity(t.getCost()); err == nil {
+			o.createWrite(t)
+		} else if !o.deferFailure(t, err) {
+			o.failTask(t, err)
+		}
 	case t.ExpectedVersion < queue.version || t.ExpectedVersion > queue.getBaseVersion():
 		o.failTask(t, t.newConditionError())
 	default: // The condition holds only if a pending write does not apply.
@@ -179,10 +183,6 @@ func (o *Outbox) isBacklogged(t *task, remainingTime time.Duration) bool {
 }
 
 func (o *Outbox) createWrite(t *task) {
-	if err := o.checkCapacity(t.getCost()); err != nil {
-		o.failTask(t, err)
-		return
-	}
 	if t.write = (&write{value: t.Value, task: t, forcing: t.forcing}); t.forcing != nil {
 		t.forcing.write = t.write
 	}

@@ -270,10 +270,6 @@ func raiseLimit(own *write, limit uint64, isRunning bool, claimedVersion uint64,
 func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion uint64) {
 	queue, isFirst := f.queue, f.getCopy() == nil
 	if t := f.task; f.write == nil {
-		if err := o.checkCapacity(t.getCost()); err != nil {
-			o.failTask(t, err)
-			return
-		}
 		for queue.waiting[0] != t {
 			o.failTask(queue.waiting[0], fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", queue.key, clienterror.ErrUnavailable))
 		}

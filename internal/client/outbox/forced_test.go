@@ -70,6 +70,17 @@ func TestDeletionWithNeitherAVersionNorACopyFailsWithItsCall(t *testing.T) {
 	h.expectEntries("[first]")
 }
 
+func TestFullOutboxStopsNoForcedDeletion(t *testing.T) {
+	h := newForcingHarness(t)
+	h.config.MaxBytes = 1
+	h.restart()
+	call, _ := h.startDeletion(false)
+	h.expectEqual("the call is done", h.runFor(call, 100*time.Millisecond), false)
+	h.forceFor(100 * time.Millisecond)
+	h.expectError(h.finishCall(call)[0].Err, clienterror.ErrDeletionForced)
+	h.expectEntries("[first deleted]")
+}
+
 func TestClosingAfterACopyLeavesTheOutcomeUnknown(t *testing.T) {
 	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
 		h.storeCopy()

@@ -11,7 +11,7 @@ import (
 
 // Limits holds every bound and delay of an Outbox.
 type Limits struct {
-	// MaxBytes bounds the writes that no consistent epoch covers.
+	// MaxBytes bounds the writes that no consistent epoch covers. A forced deletion may exceed it, because the provider can fill the outbox.
 	MaxBytes int64
 	// MaxFinishedWrites bounds the failed, superseded and withdrawn writes that are kept for listing.
 	MaxFinishedWrites int
