@@ -197,8 +197,8 @@ export function advanceTask(outbox: Outbox, task: Task, remainingMs: number): vo
   } else if (isNext(outbox, task) && !needsRead(outbox, task)) {
     if (meetsCondition(task)) {
       const capacityError = findCapacityError(outbox, task);
-      if (capacityError) failTask(outbox, task, capacityError);
-      else createWrite(outbox, task);
+      if (!capacityError) createWrite(outbox, task);
+      else if (!deferFailure(outbox, task, capacityError)) failTask(outbox, task, capacityError);
     }
     // Any other condition holds only if a pending write does not apply.
     else if (isConditional && (expectedVersion < queue.version || expectedVersion > getBaseVersion(queue)))
@@ -218,7 +218,7 @@ function isBacklogged(outbox: Outbox, task: Task, remainingMs: number): boolean 
 }
 
 /** Returns the error of a task whose write would not fit the outbox. */
-export function findCapacityError(outbox: Outbox, task: Task): TallyrodError | undefined {
+function findCapacityError(outbox: Outbox, task: Task): TallyrodError | undefined {
   const unfinishedBytes = outbox.byteCount - sumCosts(outbox.finishedWrites);
   const cost = computeCost({ write: task, valueByteCount: task.value?.length ?? 0 });
   if (unfinishedBytes + cost <= outbox.maxByteCount) return undefined;

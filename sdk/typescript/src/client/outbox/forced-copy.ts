@@ -4,7 +4,7 @@ import { ZERO_HASH } from "../../protocol/bytes.js";
 import { getElement } from "../../protocol/check.js";
 import type { ForceResponse } from "../../protocol/forced.js";
 import { getPreviousVersion, hasFormat2, MAX_FORCED_SKIP, type Write } from "../../protocol/write.js";
-import { createWrite, failEarlierTasks, failTask, findCapacityError } from "./call.js";
+import { createWrite, failEarlierTasks } from "./call.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
 import { followsAnotherDeletion, type ForceRound, type Forcing, getCaller } from "./forcing.js";
 import { canRetry } from "./history.js";
@@ -216,8 +216,6 @@ function recordCopy(outbox: Outbox, forcing: Forcing, signed: Write, claimedVers
   const { keyQueue: queue, firstTask: task } = forcing;
   let own = forcing.ownWrite;
   if (!own && task) {
-    const capacityError = findCapacityError(outbox, task);
-    if (capacityError) return failTask(outbox, task, capacityError);
     failEarlierTasks(outbox, task);
     own = createWrite(outbox, task);
     own.write = { ...own.write, registrationVersion: signed.registrationVersion };

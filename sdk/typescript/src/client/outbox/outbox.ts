@@ -11,7 +11,7 @@ import { VersionCache } from "./versions.js";
 
 /** Every bound and delay of an outbox. */
 export interface Limits {
-  /** Bounds the writes that no consistent epoch covers. */
+  /** Bounds the writes that no consistent epoch covers. A forced deletion may exceed it, because the provider can fill the outbox. */
   maxByteCount: number;
   /** Bounds the failed, superseded and withdrawn writes that are kept for listing. */
   maxFinishedWrites: number;
