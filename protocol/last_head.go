@@ -39,6 +39,8 @@ type RetireResponse struct {
 	IsUncertain bool
 	// PolicyWithheldSize, unless it is 0, says that the signer's log lacks the final owner policy. It has cosigned no larger head, and served no later record.
 	PolicyWithheldSize uint64
+	// Cosignatures are, after a conviction, the latest of each member on the signer's log. They can prove which branch of a split was confirmed.
+	Cosignatures []Cosignature
 }
 
 // Code implements wire.Message.
@@ -50,7 +52,7 @@ func (r *RetireResponse) Code(c *wire.Codec) {
 // codeTrailer has two parts. It codes no byte for the last ones if their fields are zero.
 func (r *RetireResponse) codeTrailer(c *wire.Codec) {
 	hasSecondPart := func() bool {
-		return r.PolicyWithheldSize > 0 || slices.ContainsFunc(r.Deletions, func(deletion PendingDeletion) bool { return deletion.RecordVersion > 0 })
+		return r.PolicyWithheldSize > 0 || len(r.Cosignatures) > 0 || slices.ContainsFunc(r.Deletions, func(deletion PendingDeletion) bool { return deletion.RecordVersion > 0 })
 	}
 	hasFirstPart := func() bool { return len(r.Deletions) > 0 || r.IsUncertain || hasSecondPart() }
 	if !hasFirstPart() && !c.HasInput() {
@@ -64,6 +66,7 @@ func (r *RetireResponse) codeTrailer(c *wire.Codec) {
 		for index := range r.Deletions {
 			c.Uint(&r.Deletions[index].RecordVersion)
 		}
+		wire.List(c, &r.Cosignatures, MaxGroupSize)
 	}
 	if !hasFirstPart() || codesSecondPart != hasSecondPart() {
 		c.Failf("a part of the trailer of a last head is present but empty")

@@ -37,6 +37,8 @@ var ErrNoQuorum = errors.New("fewer than 2f+1 aggregators of group 0 answered")
 type memberHead struct {
 	protocol.LastHead
 	isUncertain bool
+	// cosignatures are those of its response that are valid, of any configuration.
+	cosignatures []protocol.Cosignature
 }
 
 // hasQuorum reports whether heads, which have no member twice, suffice for each of configurations. New members know nothing of
@@ -149,7 +151,8 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 				if last.PolicyWithheldSize > 0 || len(last.Deletions) > 0 {
 					hasWithheldSize.Store(true)
 				}
-				all := setMemberHead(&heads, log.Configurations, member, memberHead{protocol.LastHead{Head: last.Head}, last.IsUncertain})
+				cosignatures := listValidCosignatures(m.remote.Genesis.ID(), identity, log.Configurations, last.Cosignatures)
+				all := setMemberHead(&heads, log.Configurations, member, memberHead{protocol.LastHead{Head: last.Head}, last.IsUncertain, cosignatures})
 				if hasQuorum(log.Configurations, all) && (hasWithheldSize.Load() || slices.ContainsFunc(all, func(other memberHead) bool { return other.Head != last.Head })) {
 					time.AfterFunc(tieBreakTimeout, cancel)
 				} else if hasQuorum(log.Configurations, all) {
@@ -167,6 +170,18 @@ func (m *migration) stopCosigning(ctx context.Context, log *contract.LogState) (
 		}
 	}
 	return heads.Load(), responsesByMember, problems
+}
+
+func listValidCosignatures(ledgerID protocol.Hash, log *protocol.Log, configurations []protocol.LogConfiguration, cosignatures []protocol.Cosignature) (valid []protocol.Cosignature) {
+	for index := range configurations {
+		cosigners := protocol.NewCosigners(ledgerID, log, &configurations[index])
+		for _, cosignature := range cosignatures {
+			if cosigners.VerifyCosignature(&cosignature) == nil {
+				valid = append(valid, cosignature)
+			}
+		}
+	}
+	return valid
 }
 
 // setMemberHead replaces the head of member under each of configurations that has it in group 0, and returns all heads.

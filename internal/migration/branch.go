@@ -212,5 +212,32 @@ func rankBranches(branches []branch, problems map[protocol.TreeHead]error, confi
 		}
 		ranked = append(ranked, rankedBranch{b, preferredSize})
 	}
+	// Confirmed heads are on one log, so a branch with a confirmation excludes those without one, however uncertain the last heads are.
+	for _, confirmed := range branches {
+		confirmedSize := findConfirmedSize(confirmed, configurations, lastHeads)
+		for index, other := range branches {
+			if commonSize := confirmed.findCommonSize(other); commonSize < confirmedSize && findConfirmedSize(other, configurations, lastHeads) <= commonSize {
+				ranked[index].preferredSize = min(ranked[index].preferredSize, commonSize)
+			}
+		}
+	}
 	return ranked
+}
+
+// findConfirmedSize returns the size of the longest prefix of b for which lastHeads have the cosignatures of 2f+1 members, or 0.
+func findConfirmedSize(b branch, configurations []protocol.LogConfiguration, lastHeads []memberHead) (confirmedSize uint64) {
+	for _, configuration := range configurations {
+		group := configuration.AggregatorGroups[0]
+		sizes := make([]uint64, len(group))
+		for _, last := range lastHeads {
+			for _, cosignature := range last.cosignatures {
+				if cosignature.ConfigurationSequence == configuration.Sequence && cosignature.Head.Size > sizes[cosignature.Member] && b.contains(cosignature.Head) {
+					sizes[cosignature.Member] = cosignature.Head.Size
+				}
+			}
+		}
+		slices.Sort(sizes)
+		confirmedSize = max(confirmedSize, sizes[len(sizes)-group.Quorum()])
+	}
+	return confirmedSize
 }

@@ -69,7 +69,7 @@ func (c *Core) updateConfirmations() {
 	if offer := held.takeOffer(c.log.Checkpoint.Size, c.nowMillis); offer != nil {
 		c.effects.Offer = offer
 	}
-	if held.hasChanged && (c.suspension.isRetired || c.suspension.overdueSize > 0) {
+	if held.hasChanged && (c.suspension.isRetired || c.suspension.overdueSize > 0 || c.isConvicted()) {
 		held.hasChanged, c.needsReconcile = false, true
 		c.putValue(string(kindCosignatures), held)
 	}

@@ -1,6 +1,8 @@
 package audit
 
 import (
+	"slices"
+
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -48,6 +50,9 @@ func (c *Core) Retire(sealed []byte) (*protocol.RetireResponse, error) {
 	}
 	c.refreshLog()
 	response := &protocol.RetireResponse{Deletions: c.ListUnconfirmedDeletions(), IsUncertain: c.isLastHeadUncertain(), PolicyWithheldSize: c.getPolicyWithheldSize()}
+	if c.isConvicted() {
+		response.Cosignatures = slices.Clone(c.confirmations.matched)
+	}
 	response.Head = c.getLastHead()
 	membership.SignRetireResponse(response, membership.Member, c.config.Key)
 	return response, c.err
