@@ -61,9 +61,7 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 		defer cancel()
 		lookUp(ctx)
 	}
-	if c.network.status.prefetch(&c.affinity); round.Copy == nil {
-		runLookup(func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
-	}
+	c.network.status.prefetch(&c.affinity)
 	candidates := log.status.Load().ListCosigners()
 	cosigners := candidates[failureCount%len(candidates)]
 	answer := outbox.ForceAnswered{
@@ -74,6 +72,8 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {
 		runLookup(c.network.status.checkAfterFailure)
+	} else if !round.IsDecided(answer.Responses, answer.Quorum) { // The outbox may sign a copy, and needs to know whether it does so as the owner.
+		runLookup(func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
 	}
 	var isClosed bool
 	c.changeOutbox(func(o *outboxDriver) {
