@@ -8,7 +8,7 @@ The copy allowed one higher version for each stopped write, but a write with a r
 **Fix.** The searched versions also grow by the receipted ones above the write's known version.
 
 **Other seeds.** In 6785, 13138 and 13847, the response to another call's request retried a write whose own call was still running. That is correct, so the model now lets a running call replace each holder in any response.
-Seed 39991 still fails. An inspection that outlasts an epoch shows a forgotten write of the client, which discards the key's cached version, and an equally old read restores a lower one.
-A write that takes its version from there, and whose process then crashes, ends `failed`. That state is true, but no other client caused it.
+In seed 39991, an inspection that outlasted an epoch showed a forgotten write of the client, which discarded the key's cached version, and an equally old read restored a lower one.
+A write that took its version from there, and whose process then crashed, ended `failed` although no other client caused it. The cache now keeps such a version as a lower bound (`TestOldReadRestoresNoLowerVersion`).
 
 **Test.** `TestBackupFailsNoWriteThatMovedUpBehindAReceipt`. TypeScript replays its trace.

@@ -8,7 +8,7 @@
 
 **Fix.** The import accepts a saved write too.
 
-**Still open.** The Go SDK's call returns that status with `ErrUnknownOutcome`. `WaitForWrite` then succeeds.
+**The SDK.** A call whose write was in another call's request still returned a saved write with `ErrUnknownOutcome` at its deadline. The outbox now ends every call with a saved or confirmed write as a success (`TestCallThatEndsAfterItsWriteIsSavedSucceeds`).
 
 **Cost.** None.
 
