@@ -1,5 +1,7 @@
 # A deletion applies once, in one of its two forms
 
+The client's side has since [moved into the outbox](forced-deletions-in-the-outbox.md). The transition rule below is unchanged.
+
 **Problem.** The ordinary deletion O could apply, another client could write P above it, and the forced copy F then removed P. F was valid over any lower version, so that it could skip the puts that a provider has kept.
 
 **What no rule can do.** A provider that holds a put X with O's version and an unchained put Y with the next can append O, Y or X, Y. Both leave the same record. So F removes a write above O, or Y defeats F.

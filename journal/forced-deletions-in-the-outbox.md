@@ -35,7 +35,7 @@ A deletion without a version gets its entry with its first copy. That entry is a
 
 1. Submit each call at once, in call order. A wait for capacity or for a successor log comes between `Submit` and the first `Poll`.
 2. Run `PollForcing` at `WakesForcing` and at `WakeAt`, beside the calls, since a call's request may hang. Report a suspension of the clock first.
-3. For each round, follow the directory, find out whether the key is an online key, and ask the members of the outbox's log. After a round without a quorum, try the next scheduled configuration.
+3. For each round, follow the directory, ask the members of the outbox's log, and find out whether the key is an online key. After a round without a quorum, try the next scheduled configuration.
 4. Commit after `ForceAnswered`. The core offers a copy only after the `Committed` that covers it, so a driver cannot send one too early.
 5. End a call at its deadline or at `Close` with a plain `Detach`, and after any other error with `AwaitsForcing`. `RequestFailed` and `SendFinished` do the latter by themselves.
 
@@ -50,3 +50,53 @@ A deletion without a version gets its entry with its first copy. That entry is a
 | An unsigned call before a copy | `ErrUnavailable` |
 | A signed write before a copy, which needs another version | `ErrConflict` |
 | A cancellation of an entry with a copy | `ErrDeletionForced` or `ErrUnknownOutcome`. The entry is unchanged |
+
+## Options and wrong guesses
+
+| Option | Result |
+| --- | --- |
+| Patch each of the nine bugs in the enforcer | Not tried. It would have needed the entry's versions, state and commits, in two SDKs without shared traces |
+| A record of its own kind for a deletion without a version | Rejected on paper. Every rule of the outbox would need a case for it, and a void copy a conversion |
+| Withdraw the earlier puts when the copy is recorded | Rejected on paper. After a short stall, puts that had applied would end with `ErrWithdrawn`. They keep their signature instead |
+| L = 0 for the first copy of a deletion without a version | Built first. If that copy is stored and reaches no member, and another client writes the key, it is never offered and never void. The key's conditional writes then fail for ever. The model reached that state in seed 192, and a review of the design found it too |
+| L = M + 1 first, and L = 0 once the members have seen that | Chosen. It costs a signature, a commit, a round and a second slot at the members |
+| No copy without a limit | Rejected. Two unchained puts that the provider has kept would void the deletion of a client that has no version, which [was fixed before](bug-forced-deletion-gaps.md) |
+| Give up a copy once 2f + 1 members deny holding it | Rejected. A faulty member may hold it, and it would remove the client's next put |
+| Take a member's log for proof of another holder | Built first. That log can end with a proposal that the server abandons. `has_operation` is now true until the holder is signed or confirmed |
+| Sign no higher limit while the copy is acknowledged | Taken from the enforcer. A member acknowledges a void copy until a confirmed head drops it, so the limit never rose during an outage. It now rises once a second |
+| Let a backlogged deletion wait for the members before it fails | Built first. With unreachable members, 0 of the last 30 calls of a TypeScript backlog succeeded, against 30 of 30 without it |
+| More than 16 deletions at once | Not changed. A slot is held for two or three round trips, every deletion now gets its turn after its call too, and one withheld copy already stops all confirmations. Without the bound, [a short stall forces a whole batch](bug-forcing-amplified-a-stall.md) |
+
+## The model
+
+`TestForcingOutboxMatchesItsModel` runs the core with a publisher's key against four members, of which one may lie and one may lag. The provider goes silent, refuses, forges unconfirmed answers, and applies any signature or copy at any time. There are other writers with chains and forced deletions, cancellations, rotations, failures of the store and the signer, restarts, restored stores, pruning and successor logs. The skip is 12 to 19 versions, so that ordinary writes reach the version of a copy.
+
+It found these bugs in the first version:
+
+| Seed | Bug |
+| --- | --- |
+| 76, 39751 | The copy of an unregistered signer stayed pending, and blocked the registered key |
+| 132 | A pruned copy left its deletion `withdrawn` for ever |
+| 384 | A limited copy without O was never given up if the holder of its version was pruned |
+| 484, 43454 | A restored store failed a put that its original had moved above a copy |
+| 2094 | An earlier put that was in flight could get a conflict while it could still apply |
+| 21037 | An earlier copy applied after a later conditional deletion |
+| 26458 | A put failed because of its own client's copy |
+
+The model's checks were relaxed four times, each for a state that is true: `superseded` after another client's write, a later deletion or a rotation; `failed` for an unregistered signer; `withdrawn` for a write before a copy; and a later write that follows a running deletion over another client's write.
+
+`TestForcedCopyMutantsAreCaught` removes 25 parts of the rules in turn. The scenarios in `forced_test.go` catch all 25, and 2,000 seeds of the model alone catch 18. The deterministic simulator forces its deletions with this core against the real members and servers, but with one call that never ends. Restarts and migrations of the client are only in the model and the scenarios.
+
+## Exceptions that remain
+
+| Exception | Argument |
+| --- | --- |
+| Two unchained writes void a limited copy after its call | The provider could as well drop the first put, apply O with its version, and then apply the second. So [no rule of the members](forced-deletion-applies-once.md) can prevent that record. A client without a caller cannot tell such puts from ones made days later, which it must not delete. Chaining a put to an unconfirmed receipt would cover one honest writer, but not two, nor a thief. It was not built |
+| A deletion is not forced over a write that its call did not know | The same: that write may be the owner's new registration |
+| A copy that has left the client can replace a later write at its limit, or any below V if it has none | No message revokes a signature. Its call has an unknown outcome, so the history is still linearizable |
+| A pruned holder stops the limit | That entry may be O, and a higher limit would then delete twice. A repeated call has no sent version, and is forced |
+| A successor gets no copy without a caller before a confirmed read | The members show only a version, and the successor may have given a lost version to a later write. A migration applies every acknowledged copy itself |
+| A copy without a limit that no member has, after two other writes | Only a tombstone at or above V ends it. Offering it unasked would delete a later write, and forgetting it would expose the client's next put. So it waits for a caller that is about to replace the record anyway |
+| A blocked store forces nothing | An unstored copy is the cause of three of the nine bugs |
+| A backup from before the copy can cancel the deletion | It has the same bytes as a store that never forced. It does search every later version, so it never fails a deletion that has applied |
+| Entry format 1 | Its clients cannot decode a forced entry. `tallyrod upgrade` ends that |
