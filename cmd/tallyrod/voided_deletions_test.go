@@ -47,3 +47,21 @@ func TestLongOwnerPolicyListsTheForcedDeletionsOfTheReplacedKey(t *testing.T) {
 	c.runCommand("delete demo/key --config online.yaml")
 	c.runCommand("owner apply second.json second.json-copy.json")
 }
+
+func TestLongRevocationForcesThePublishersDeletionAgain(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "compromised", "put demo/key")
+	stop := c.censorDeletion("demo/key")
+	defer stop()
+	c.runWithCode(exitFailure, "", "delete demo/key --state-directory publisher")
+	_, message := c.runWithCode(exitFailure, "", "publisher revoke demo --config owner.yaml")
+	c.expectContains(message, "may not have applied")
+	c.expectContains(message, "the aggregators enforce it")
+	c.waitForWithheldKey("demo/key")
+	stop()
+	if item := c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key"); item.Found {
+		t.Errorf("the key has version %d; expected the deletion", item.Version)
+	}
+}
