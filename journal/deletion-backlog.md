@@ -17,6 +17,7 @@
 | After a lost disk | The complete summary has the backlog | Each poll, which would send megabytes a second |
 
 **Cost.** One key gets 180 offers at once. A dishonest provider can take 5 s for each set, so the last of 2,868 deletions can stay confirmed for 80 s. Before, those were refused. Reads from the aggregators fail for a key from its acknowledgment on.
+A call of `Core.Cosign` takes 1.4 µs without deletions and 13 µs with 2,868, on the tests' log in memory.
 A member of the fourth release cannot decode a complete summary with a backlog, so it cannot recover from an upgraded peer that has one.
 
 **Tests.** `forced_backlog_test.go`, and `TestDeletionModel` with `TestMemberMutantsAreCaught`. The deterministic simulator has one key and no publishers, so that model drives the members' cores instead.
