@@ -33,10 +33,18 @@ func (r *replica) countLostValues() int {
 // findValueProblem returns why the replica is not known to hold its large values, or "".
 func (r *replica) findValueProblem() string {
 	inventory, peers := r.store.GetInventory(), r.listPeerEndpoints()
+	// After a restore no node has some replaced values. A minority of the replicas that is down is not waited for to confirm that.
+	workingPeers := inventory.ListWorkingSources(peers)
+	if 2*len(workingPeers) < len(peers) {
+		workingPeers = peers
+	}
+	isAwaited := func(item *values.Item) bool {
+		return !item.IsArriving() && !r.isAbandoned(item, peers) && (!item.IsReplaced() || !item.IsRefusedBy(workingPeers))
+	}
 	switch {
 	case !inventory.IsVerified():
 		return reasonVerifyingValues
-	case inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() && !r.isAbandoned(item, peers) }) > 0:
+	case inventory.CountItems(isAwaited) > 0:
 		return reasonDamagedValues
 	}
 	return ""

@@ -68,6 +68,8 @@ type Query struct {
 	sequence uint64
 	// isMonitoring says that the log was already current. Only the ledger's checkpoints then stop it.
 	isMonitoring bool
+	// isScan says that the page is for replacementScan.
+	isScan bool
 }
 
 // Effects is the output of the events since the previous TakeEffects.
@@ -88,7 +90,7 @@ type Status struct {
 	RequiredSize uint64
 	// Refusal is why the replica must not serve, or empty.
 	Refusal string
-	// IsStoreObsolete says that the voters serve another Raft history. The owner deletes the store and the Raft log, and starts again.
+	// IsStoreObsolete says that the voters have another Raft history. The owner deletes the store and the Raft log, and starts again.
 	IsStoreObsolete bool
 	// Audit goes to replication.Core.SetAuditState.
 	Audit replication.AuditState
@@ -126,6 +128,7 @@ type attempt struct {
 	// The entries from loadStart are not proposed again before loadExpiry.
 	loadStart  uint64
 	loadExpiry time.Duration
+	scan       replacementScan
 }
 
 // New returns a core whose log is not current.
@@ -156,6 +159,7 @@ func (c *Core) FindRefusal(size uint64) string {
 func (c *Core) startAttempt() {
 	c.status.IsCurrent, c.status.Refusal = false, RefusalUnchecked
 	c.attempt = attempt{aggregators: map[protocol.PublicKey]*aggregator{}, headQueryTimes: map[protocol.PublicKey]time.Duration{}}
+	c.scan.versions = map[string]uint64{}
 }
 
 // SetCluster takes the status of the replication core.
@@ -216,10 +220,13 @@ func (c *Core) Tick(now time.Duration) {
 	c.now = now
 	size := c.config.Log.Size()
 	c.status.Audit = replication.AuditState{IsConvicted: c.isConvicted(), HoldsSignedEntries: !c.config.SignsUnconfirmed}
+	if c.cluster.IsRecovering || c.cluster.Leader.IsZero() {
+		c.status.Audit.LogSize = size
+	}
 	switch {
 	case c.cluster.IsAbandoned:
 		// A voter serves a convicted log without loading it, so this store may be the only complete one.
-		c.status.IsStoreObsolete = c.servedHead.Size > 0 && !c.isConvicted()
+		c.status.IsStoreObsolete = (c.servedHead.Size > 0 || (c.cluster.IsSuperseded && c.tip != nil)) && !c.isConvicted()
 		c.queryVoters()
 	case c.cluster.IsRecovering:
 		if size == 0 && !c.isConvicted() {

@@ -26,6 +26,7 @@ type Load struct {
 	Start   protocol.TreeHead
 	Entries []protocol.Bytes
 	// Values has one element for each entry. That of a write is its value, or else its availability certificate.
+	// It is empty if a later entry replaces the write and no member has either.
 	Values []protocol.Bytes
 }
 
@@ -41,14 +42,14 @@ func (l *Load) Code(c *wire.Codec) {
 	wire.Slice(c, &l.Values, protocol.MaxPageItems, func(c *wire.Codec, value *protocol.Bytes) { wire.Bytes(c, value, protocol.MaxValueBytes) })
 }
 
-// verifyPage returns the entries of page, with their unverified values, if the server has proposed them after the first start entries of the log.
-func (c *Core) verifyPage(start uint64, page *api.Page) Load {
-	if page == nil || len(page.Values) != len(page.Entries) || c.config.Identity.VerifyProposal(page.GetProposal()) != nil {
+// verifyPage returns the entries of page, with their unverified values, if the server has proposed them after the first start entries of the log of readNode.
+func (c *Core) verifyPage(start uint64, page *api.Page, readNode protocol.NodeReader) Load {
+	if page == nil || len(page.Values) != len(page.Entries) || page.VerifySignature(c.config.Identity) != nil {
 		return Load{}
 	}
 	load, frontier := Load{Entries: page.Entries, Values: page.Values}, protocol.Frontier{Size: start}
 	for id := range protocol.RangeNodes(0, start) {
-		hash, err := c.config.Log.ReadNode(id)
+		hash, err := readNode(id)
 		if err != nil {
 			return Load{}
 		}
@@ -89,9 +90,12 @@ func (c *Core) proposeLoad(size uint64) bool {
 		if len(source.page.Entries) <= len(load.Entries) {
 			continue
 		}
-		if candidate, candidateBytes := c.selectEntries(&source.page, sources); len(candidate.Entries) > len(load.Entries) {
+		if candidate, candidateBytes := c.selectEntries(source, sources); len(candidate.Entries) > len(load.Entries) {
 			load, byteCount = candidate, candidateBytes
 		}
+	}
+	if len(load.Entries) == 0 && len(sources) > 0 && c.canLoad() {
+		c.continueScan(size)
 	}
 	if len(load.Entries) > 0 && c.canLoad() {
 		c.effects.Proposal = wire.Encode(&load)
@@ -100,9 +104,15 @@ func (c *Core) proposeLoad(size uint64) bool {
 	return len(load.Entries) > 0
 }
 
-// selectEntries returns the longest prefix of page that conflicts with no log of some quorum. The longest
+// selectEntries returns the longest prefix of the page of source that conflicts with no log of some quorum. The longest
 // log of a quorum is not enough, because it may be a branch that an earlier restore has abandoned.
-func (c *Core) selectEntries(page *Load, sources []*aggregator) (load Load, byteCount int) {
+// Entries under a checkpoint need no quorum, because the server may continue no log without them.
+func (c *Core) selectEntries(source *aggregator, sources []*aggregator) (load Load, byteCount int) {
+	page := &source.page
+	// The first member to respond may be the only one that lacks a value.
+	mayOmitValues := c.hasQuorum(func(node *aggregator) bool {
+		return node.request == api.CompareRequest{Size: page.Start.Size, WithPage: true}
+	})
 	load.Start = page.Start
 	holders, shorter := slices.Clone(sources), c.listResponders(c.isContained)
 	for offset, encoded := range page.Entries {
@@ -113,11 +123,12 @@ func (c *Core) selectEntries(page *Load, sources []*aggregator) (load Load, byte
 			}
 			return offset == len(node.page.Entries) || !bytes.Equal(node.page.Entries[offset], encoded)
 		})
-		if byteCount >= maxLoadBytes || !c.hasQuorumAt(index, func(node *aggregator) bool { return slices.Contains(holders, node) || slices.Contains(shorter, node) }) {
+		isCompatible := func(node *aggregator) bool { return slices.Contains(holders, node) || slices.Contains(shorter, node) }
+		if byteCount >= maxLoadBytes || (!source.isPageSigned && !c.hasQuorumAt(index, isCompatible)) {
 			break
 		}
 		value, isFound := c.findValue(encoded, offset, holders)
-		if !isFound {
+		if !isFound && (!source.isPageSigned || !mayOmitValues || !c.scan.isReplaced(encoded)) {
 			break // Nobody could cosign a write whose value is lost.
 		}
 		load.Entries, load.Values, byteCount = append(load.Entries, encoded), append(load.Values, value), byteCount+len(encoded)+len(value)

@@ -15,9 +15,14 @@ type aggregator struct {
 	responseTime time.Duration
 	// page has the verified entries of response.
 	page Load
+	// isPageSigned says that page is under a checkpoint, and not only under a proposal.
+	isPageSigned bool
+	// request is that of response.
+	request api.CompareRequest
 	// firstSequence is the least of a query whose response still counts.
 	firstSequence uint64
 	nextQueryTime time.Duration
+	nextScanTime  time.Duration
 	hasFailed     bool
 }
 
@@ -65,7 +70,7 @@ func (c *Core) queryAggregators(size uint64) {
 				node.nextQueryTime = c.now + monitorInterval
 			}
 			c.queryCount++
-			c.effects.Queries = append(c.effects.Queries, Query{group[index], request, c.queryCount, c.status.IsCurrent})
+			c.effects.Queries = append(c.effects.Queries, Query{group[index], request, c.queryCount, c.status.IsCurrent, false})
 		}
 	}
 }
@@ -73,6 +78,10 @@ func (c *Core) queryAggregators(size uint64) {
 // AddComparison takes the response to a Query, or nil if the call failed. It keeps and modifies response.
 func (c *Core) AddComparison(query Query, response *api.LogComparison) {
 	node := c.aggregators[query.To.PublicKey]
+	if node != nil && query.isScan {
+		c.addScannedPage(node, query.Request.Size, response)
+		return
+	}
 	if node == nil || query.sequence < node.firstSequence {
 		return
 	}
@@ -87,7 +96,8 @@ func (c *Core) AddComparison(query Query, response *api.LogComparison) {
 	}
 	c.requireSize(response.View.Size)
 	node.response, node.responseTime, node.firstSequence = response, c.now, query.sequence
-	node.page = c.verifyPage(query.Request.Size, response.Page)
+	node.request, node.page = query.Request, c.verifyPage(query.Request.Size, response.Page, c.config.Log.ReadNode)
+	node.isPageSigned = response.Page != nil && response.Page.Proposal == nil
 }
 
 // isContained reports whether the replica's log contains that of node.

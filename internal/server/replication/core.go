@@ -84,10 +84,12 @@ type Status struct {
 	Leader protocol.PublicKey
 	// IsRecovering is true until the log has everything that this replica may have acknowledged before its start.
 	IsRecovering bool
-	// RecoveryRefusal says why the replica does not recover although all voters answer, or is empty.
+	// RecoveryRefusal says why the last round of queries has not let the replica recover, or is empty.
 	RecoveryRefusal string
 	// IsAbandoned says that the replica has committed entries that the voters' log lacks, as after their restore from older disks.
 	IsAbandoned bool
+	// IsSuperseded adds that the store of a voter with their log is at least as large, and that the aggregators hold every signed entry.
+	IsSuperseded bool
 	// HasAppliedTerm says that the store has every entry before those of the current term.
 	HasAppliedTerm bool
 	// ColdStartCount grows whenever a majority of the voters is found to recover at once. The
@@ -150,6 +152,8 @@ func New(config Config) *Core {
 	c.Configure(config.Configured)
 	c.setApplied(config.Applied)
 	_, last := GetBounds(config.Log)
+	committedTerm, _ := config.Log.Term(config.HardState.GetCommit()) // The log has that index.
+	c.recovery.committed = Position{committedTerm, config.HardState.GetCommit()}
 	c.state = logState{Term: config.HardState.GetTerm(), IsRecovering: true, Last: last}
 	return c
 }
@@ -161,6 +165,7 @@ func (c *Core) GetStatus() Status {
 		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
 		RecoveryRefusal: c.getRecoveryRefusal(), ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
 		IsAbandoned: c.getRecoveryRefusal() == RefusalAbandoned, HasAppliedTerm: c.applied.Term == c.state.Term,
+		IsSuperseded: c.recovery.refusal == RefusalAbandoned && c.recovery.isSuperseded,
 	}
 }
 

@@ -30,12 +30,13 @@
 // # Recovery after a start
 //
 //  1. The replica needs answers from a majority of the voters that excludes itself and includes the leader, or else from all voters. It
-//     then catches up with the best answer.
+//     then catches up with the best answer. Once all configured voters answer, a minority that they replace is not waited for, unless the
+//     server signs unconfirmed entries. A replica whose committed entries the best log contradicts replaces its data.
 //  2. The log must contain the head of a serving voter, or else the logs of a quorum: 2f+1 recovered members of group 0, or all members if
 //     f+1 have recovered. It must also contain the checkpoints of the ledger and the other aggregators, if they answer within 2 s more.
 //     When most voters restart together, the running replicas repeat this step. A convicted log skips it.
 //  3. If members are ahead, the leader applies its Raft log, and then loads their entries and values through Raft. It takes an entry that
-//     the server has proposed and that no log of some quorum contradicts. The Raft term of a cold start is its time.
+//     the server has signed, or one that it has proposed and that no log of some quorum contradicts. The Raft term of a cold start is its time.
 //
 // Empty voters start a cluster only if the log is new or a member retains all of it and, above membership_version 0, every peer has
 // answered. A replica ignores the messages of any other cluster.

@@ -26,3 +26,12 @@ func GetBounds(log *raft.MemoryStorage) (base, last Position) {
 		}
 	}
 }
+
+// contradictsPosition reports whether log shows that its entry at the index of position has another term.
+func contradictsPosition(log *raft.MemoryStorage, position Position) bool {
+	if term, err := log.Term(position.Index); err == nil {
+		return position.Index > 0 && term != position.Term
+	}
+	base, _ := GetBounds(log)
+	return position.Index < base.Index && position.Term > base.Term // Terms grow along a log.
+}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,7 +26,7 @@ const QueryTimeout = time.Second
 const (
 	RefusalLostMajority = "a majority of the voters has lost its data, so no replica can prove that it has every signed entry; " +
 		"bring back their disks, or have the owner run `tallyrod migrate`"
-	RefusalAbandoned   = "this disk has committed Raft entries that the voters' log lacks; the replica replaces its data once a voter serves"
+	RefusalAbandoned   = "this disk has committed Raft entries that the voters' log lacks; if no voter serves, start those that do not report this from empty disks"
 	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and the peers " +
 		"show that the log is new, or that the aggregators retain all of it; otherwise bring back a disk, or have the owner run `tallyrod migrate`"
 )
@@ -55,6 +56,8 @@ type recoveryRequest struct {
 	// IsColdStart says that a majority of the voters was recovering in the sender's previous round.
 	IsColdStart bool
 	LogID       protocol.Hash
+	// Committed is the last committed position on the sender's disk at its start.
+	Committed Position
 }
 
 type recoveryAnswer struct {
@@ -68,6 +71,12 @@ type recoveryAnswer struct {
 	// HasLostState says that the process started with an empty store, and that its log has not reached the floor.
 	HasLostState bool
 	LogID        protocol.Hash
+	// MembershipVersion is that of the applied membership.
+	MembershipVersion uint64
+	// ContradictsCommit says that the log has another entry at the index of the request's Committed.
+	ContradictsCommit bool
+	// LogSize is that of AuditState.
+	LogSize uint64
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -98,6 +107,12 @@ type recovery struct {
 	awaitsFirstVoters bool
 	// conflict is an applied position at which a leader's log has another entry, or zero.
 	conflict Position
+	// committed is that of the requests.
+	committed Position
+	// isSuperseded is Status.IsSuperseded, if refusal is RefusalAbandoned.
+	isSuperseded bool
+	// absence names the voters that the last round has lacked, or is empty.
+	absence string
 
 	audit          AuditState
 	refusal        string
@@ -112,6 +127,8 @@ type AuditState struct {
 	HoldsSignedEntries bool
 	// IsConvicted says that the log has nothing left to protect.
 	IsConvicted bool
+	// LogSize is the number of entries in the store while the replica does not serve.
+	LogSize uint64
 }
 
 // SetAuditState replaces the state on which the next recovery round decides.
@@ -138,13 +155,15 @@ func (c *Core) AnswerRecovery(now time.Duration, from protocol.PublicKey, data [
 		// An old disk may list the replica as a voter, and a voter takes no append from a distributor.
 		c.fanout.excludedUntil[deriveID(from)] = now + fanoutPenalty
 	}
-	return encodeCBOR(c.makeRecoveryAnswer()), nil
+	answer := c.makeRecoveryAnswer()
+	answer.ContradictsCommit = contradictsPosition(c.config.Log, request.Committed)
+	return encodeCBOR(answer), nil
 }
 
 func (c *Core) makeRecoveryAnswer() recoveryAnswer {
 	answer := recoveryAnswer{
 		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
-		ClusterID: c.clusterID, LogID: c.config.LogID,
+		ClusterID: c.clusterID, LogID: c.config.LogID, MembershipVersion: c.membership.Version, LogSize: c.recovery.audit.LogSize,
 		HasLostState: c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
 	}
 	if answer.MembershipIndex == 0 {
@@ -164,10 +183,10 @@ func findNewestAnswer(ownKey protocol.PublicKey, answers map[protocol.PublicKey]
 	return newest
 }
 
-// evaluateAnswers returns nil unless answers, which include the replica's own, suffice for its recovery.
-func evaluateAnswers(ownKey protocol.PublicKey, answers map[protocol.PublicKey]recoveryAnswer) *recoveryOutcome {
+// evaluateAnswers returns nil unless answers, which include the replica's own, suffice for its recovery. No answer of excusedVoters is needed.
+func evaluateAnswers(ownKey protocol.PublicKey, answers map[protocol.PublicKey]recoveryAnswer, excusedVoters ...protocol.PublicKey) *recoveryOutcome {
 	newest := findNewestAnswer(ownKey, answers)
-	outcome, answerCount, recoveredCount := recoveryOutcome{term: answers[ownKey].State.Term}, 0, 0
+	outcome, answerCount, recoveredCount := recoveryOutcome{term: answers[ownKey].State.Term}, len(excusedVoters), 0
 	var leaderTerm uint64
 	for _, voter := range newest.Voters {
 		answer, found := answers[voter]
@@ -201,7 +220,11 @@ func hasSameKeys(first, second []protocol.PublicKey) bool {
 func CompareKeys(a, b protocol.PublicKey) int { return bytes.Compare(a[:], b[:]) }
 
 func (c *Core) tickRecovery() {
-	if c.state.IsRecovering && c.now >= c.recovery.nextTime {
+	r := &c.recovery
+	if c.state.IsRecovering && c.now >= r.nextTime && r.awaited != nil && evaluateAnswers(c.config.Key, r.answers) == nil {
+		c.finishIncompleteRound()
+	}
+	if c.state.IsRecovering && c.now >= r.nextTime {
 		c.startRecoveryRound(false, false)
 	}
 }
@@ -212,7 +235,7 @@ func (c *Core) startRecoveryRound(isRepetition, isColdStart bool) {
 	r.awaited, r.answers = map[protocol.PublicKey]bool{}, map[protocol.PublicKey]recoveryAnswer{c.config.Key: c.makeRecoveryAnswer()}
 	for _, key := range c.configured.peers {
 		r.awaited[key] = true
-		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart, c.config.LogID}), r.round})
+		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart, c.config.LogID, r.committed}), r.round})
 	}
 }
 
@@ -237,23 +260,28 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 	}
 	c.incarnations.merge(answer.Incarnations)
 	r.answers[query.To] = answer
-	outcome := evaluateAnswers(c.config.Key, r.answers)
-	if outcome == nil {
-		return
+	if outcome := evaluateAnswers(c.config.Key, r.answers); outcome != nil {
+		c.finishRound(outcome, false)
 	}
-	isColdStart := c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
-	switch r.refusal = c.findRecoveryRefusal(outcome.floor); {
+}
+
+// finishRound takes the outcome of sufficient answers. mayLackEntries says that a committed entry may be beyond its floor.
+func (c *Core) finishRound(outcome *recoveryOutcome, mayLackEntries bool) {
+	r := &c.recovery
+	isColdStart := mayLackEntries || c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
+	switch r.absence, r.refusal = "", c.findRecoveryRefusal(outcome.floor); {
 	case r.refusal != "":
+		r.isSuperseded = r.audit.HoldsSignedEntries && c.hasFloorAnswer(outcome.floor, func(answer recoveryAnswer) bool { return answer.LogSize >= r.audit.LogSize })
 	case !outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart:
 		// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
 		// The second round also tells every voter of a cold start before this replica takes part.
 		c.startRecoveryRound(true, isColdStart)
 	default:
-		r.awaited, r.nextTime = nil, now+c.config.ElectionTimeout
+		r.awaited, r.nextTime = nil, c.now+c.config.ElectionTimeout
 		r.awaitsFirstVoters = !bootstrapPosition.IsBefore(outcome.floor) &&
 			slices.ContainsFunc(findNewestAnswer(c.config.Key, r.answers).Voters, func(key protocol.PublicKey) bool { return r.answers[key].State.Last.Index == 0 })
 		if r.awaitsFirstVoters {
-			r.nextTime = now
+			r.nextTime = c.now
 		}
 		if isColdStart {
 			outcome.term = findUnusedTerm(outcome.term, findNewestAnswer(c.config.Key, r.answers).Voters, c.incarnations)
@@ -315,10 +343,18 @@ func (c *Core) findRecoveryRefusal(floor Position) string {
 	}) {
 		return RefusalLostMajority
 	}
-	if r.outcome == nil && floor.Index < c.config.HardState.GetCommit() {
+	if r.outcome == nil && (floor.Index < r.committed.Index || c.hasFloorAnswer(floor, func(answer recoveryAnswer) bool { return answer.ContradictsCommit })) {
 		return RefusalAbandoned
 	}
 	return ""
+}
+
+// hasFloorAnswer reports whether a voter whose log ends at floor has given an answer that satisfies matches.
+func (c *Core) hasFloorAnswer(floor Position, matches func(recoveryAnswer) bool) bool {
+	return slices.ContainsFunc(findNewestAnswer(c.config.Key, c.recovery.answers).Voters, func(key protocol.PublicKey) bool {
+		answer, found := c.recovery.answers[key]
+		return found && answer.State.Last == floor && matches(answer)
+	})
 }
 
 // detectConflict reports whether a MsgApp is from a log that lacks an applied entry, which Raft would never replace. Terms grow along a log.
@@ -345,7 +381,7 @@ func (c *Core) getRecoveryRefusal() string {
 	if c.hasConflict() {
 		return RefusalAbandoned
 	}
-	return c.recovery.refusal
+	return cmp.Or(c.recovery.refusal, c.recovery.absence)
 }
 
 func (c *Core) adoptOutcome(outcome *recoveryOutcome) {

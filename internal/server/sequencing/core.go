@@ -168,6 +168,9 @@ func (c *Core[Requests]) SetCluster(now time.Duration, cluster replication.Statu
 	}
 	c.cluster, c.peers, c.members = cluster, cluster.Configured.ListPeers(c.config.Key), cluster.Membership.ListPeers(c.config.Key)
 	c.Recovery.SetCluster(cluster)
+	if cluster.Term != previous.Term {
+		clear(c.agreement.reports) // They may be of a history that a restore has abandoned. The voters repeat their latest.
+	}
 	if cluster.Term != previous.Term || cluster.Leader != previous.Leader {
 		c.submissions.queuedBytes -= c.window.reset()
 		c.resendSubmissions(true)

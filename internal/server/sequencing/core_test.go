@@ -43,7 +43,7 @@ func newTestCore(t *testing.T, leader byte, readReplicaCount int) *testCore {
 	core := New[string](Config{
 		Key: protocol.PublicKey{1}, Identity: identity, Configuration: configuration, Log: store,
 		TickInterval: testTickInterval, ElectionTimeout: time.Second,
-	}, replication.Status{Term: 2, Leader: protocol.PublicKey{leader}, Membership: membership, Configured: membership})
+	}, replication.Status{Term: 2, Leader: protocol.PublicKey{leader}, HasAppliedTerm: true, Membership: membership, Configured: membership})
 	core.Recovery.SetLedger(&contract.LogState{Configurations: []protocol.LogConfiguration{*configuration}})
 	core.Recovery.Tick(0)
 	for _, query := range core.Recovery.TakeEffects().Queries {

@@ -143,13 +143,15 @@ func (c *Core[Requests]) receiveReport(peer protocol.PublicKey, data []byte) {
 		a.reportedIndex, a.activePeer = report.index, peer
 	}
 	isRepeated := slices.ContainsFunc(a.reports[report.index], func(other peerReport) bool { return other.peer == peer })
-	if report.index <= c.status.AgreedIndex || isRepeated {
+	if report.index <= c.status.AgreedIndex || (isRepeated && !c.status.IsDisputed) {
 		return
 	}
 	if len(a.reports) >= maxUnagreedTicks {
 		clear(a.reports) // This replica is far behind. A later report covers all earlier batches.
 	}
-	a.reports[report.index] = append(a.reports[report.index], peerReport{peer, report.head})
+	if !isRepeated {
+		a.reports[report.index] = append(a.reports[report.index], peerReport{peer, report.head})
+	}
 	if position := slices.IndexFunc(a.ticks, func(tick *AppliedTick[Requests]) bool { return tick.index == report.index }); position >= 0 {
 		c.compareReports(position)
 	}
@@ -185,7 +187,7 @@ func (c *Core[Requests]) compareReports(position int) {
 		if own.head == report.head {
 			continue
 		}
-		if countReports(reports, func(other peerReport) bool { return other.head == report.head }) >= c.getRootQuorum() {
+		if c.hasLeadersHistory() && countReports(reports, func(other peerReport) bool { return other.head == report.head }) >= c.getRootQuorum() {
 			c.err = fmt.Errorf("%w: at Raft index %d it computed size %d and root %s, but they computed size %d and root %s",
 				ErrDiverged, own.index, own.head.Size, own.head.Root, report.head.Size, report.head.Root)
 		} else if !c.status.IsDisputed {
@@ -193,6 +195,12 @@ func (c *Core[Requests]) compareReports(position int) {
 			c.effects.Warnings.Addf("replica %s computed another root at Raft index %d; waiting for a third", report.peer, own.index)
 		}
 	}
+}
+
+// hasLeadersHistory reports whether the store's batches are those of the current leader. A restore of the voters repeats Raft
+// indexes with other batches, so another root at the same index would prove no corruption.
+func (c *Core[Requests]) hasLeadersHistory() bool {
+	return c.cluster.HasAppliedTerm && !c.cluster.Leader.IsZero() && !c.cluster.IsAbandoned
 }
 
 // releaseAgreedTicks releases the ticks up to position, whose head a peer has computed too.

@@ -64,7 +64,7 @@ var serverMutants = map[string]mutant{
 	"restore_without_values":            {Rule, []patch{{loadPath, "record.CheckValue() == nil", "true"}}},
 	"cold_start_repeats_a_term":         {Rule, []patch{{recoveryPath, "\t\tif isColdStart {", "\t\tif false {"}}},
 	"restore_of_the_longest_log":        {Progress, []patch{{loadPath, "return slices.Contains(holders, node) || slices.Contains(shorter, node)", "return true"}}},
-	"obsolete_store_stays":              {Progress, []patch{{continuityPath, "c.servedHead.Size > 0 && !c.isConvicted()", "false"}}},
+	"obsolete_store_stays":              {Progress, []patch{{continuityPath, "(c.servedHead.Size > 0 || (c.cluster.IsSuperseded && c.tip != nil))", "false"}}},
 	"snapshot_must_have_the_saved_head": {Progress, []patch{{continuityPath, "!s.IsCurrent && size < savedSize", "false"}}},
 	"member_keeps_an_abandoned_branch":  {Progress, []patch{{"internal/store/follow/abandoned.go", "!isSaved && checkpointSize < size", "false"}}},
 }

@@ -44,7 +44,10 @@ func (r *serverReplica) applyLoad(index uint64, proposal []byte) {
 		for offset, encoded := range load.Entries {
 			var entry protocol.Entry
 			if must(0, wire.Decode(encoded, &entry)); entry.Write != nil && (&protocol.WriteWithValue{Write: *entry.Write, Value: load.Values[offset]}).CheckValue() != nil {
-				w.failf(Rule, "%s loads entry %d without its value", r.name, r.Size())
+				if len(load.Values[offset]) > 0 || !isReplaced(w.main.entries[:w.main.checkpoint.Size], entry.Write) {
+					w.failf(Rule, "%s loads entry %d without its value", r.name, r.Size())
+				}
+				w.countEvent("replaced write loaded without its value")
 			}
 			r.store.copyEntries([]protocol.Entry{entry})
 		}
@@ -55,7 +58,13 @@ func (r *serverReplica) applyLoad(index uint64, proposal []byte) {
 	})
 }
 
-// compareLog returns the response of an aggregator that holds log, and every value.
+func isReplaced(entries []protocol.Entry, write *protocol.Write) bool {
+	return slices.ContainsFunc(entries, func(entry protocol.Entry) bool {
+		return entry.Write != nil && entry.Write.Key == write.Key && entry.Write.Version > write.Version
+	})
+}
+
+// compareLog returns the response of an aggregator that holds log. It has deleted every fourth value that a saved write has replaced.
 func (w *world) compareLog(log logCopy, request api.CompareRequest) *api.LogComparison {
 	response := &api.LogComparison{IsRecovered: true, FirstIndex: log.firstHashSize, Size: log.size, View: log.checkpoint}
 	if response.Prefix, _ = log.HeadAt(min(request.Size, log.size)); !request.WithPage || request.Size >= log.size || request.Size < log.firstHashSize {
@@ -63,10 +72,14 @@ func (w *world) compareLog(log logCopy, request api.CompareRequest) *api.LogComp
 	}
 	source := log.selectPage(request.Size)
 	end, page := min(source.size, request.Size+w.plan.pageEntries), &api.Page{Proposal: new(source.getProposal())}
-	page.Proof, response.Page = source.branch.prove(page.Proposal.Head.Size, request.Size, end), page
+	if request.Size < log.checkpoint.Size && source.contains(log.checkpoint.TreeHead) {
+		end, page.Checkpoint, page.Proposal = min(end, log.checkpoint.Size), log.checkpoint, nil
+	}
+	page.Proof, response.Page = source.branch.prove(page.GetProposal().Head.Size, request.Size, end), page
+	saved := w.main.entries[:min(w.main.getSize(), w.observer.getFinal().getLog().Progress.Saved.Size)]
 	for _, entry := range source.branch.entries[request.Size:end] {
 		var value []byte
-		if entry.Write != nil {
+		if entry.Write != nil && (entry.Write.Version%4 != 0 || !isReplaced(saved, entry.Write)) {
 			value = w.values[entry.Write.ValueHash]
 		}
 		page.Entries, page.Values = append(page.Entries, wire.Encode(&entry)), append(page.Values, value)

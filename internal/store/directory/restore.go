@@ -8,7 +8,7 @@ import (
 )
 
 // RestoreEntries appends entries that the server has sequenced before, if start is the head of the log. values has the value or
-// the availability certificate of each. It stops before the first that Sequence would refuse, but ignores signatures and the quota.
+// the availability certificate of each, or nothing for a write that a later entry replaces. It stops before the first that Sequence would refuse, but ignores signatures and the quota.
 // The result depends only on the log and on the arguments. An error is a local fault.
 func (s *Store) RestoreEntries(start protocol.TreeHead, encoded, values []protocol.Bytes, commit Commit) error {
 	if head := s.GetStatus().Head; head.Size != start.Size || (head.Size > 0 && head != start) {
@@ -43,7 +43,10 @@ func (a *appender) stageRestoredEntries(entries []protocol.Entry, values []proto
 			a.stageTick(entry, nil)
 			continue
 		}
-		if write.valueErr != nil {
+		if write.valueErr != nil && len(value) == 0 {
+			// It is stored as a missing blob. The size is unknown, and leaves Usage with the write's replacement.
+			write.reference, write.valueErr = &valueref.Reference{ValueBytes: MaxInlineValueBytes + 1}, nil
+		} else if write.valueErr != nil {
 			certificate, err := api.DecodeCertificate(value)
 			write.reference, write.valueErr, value = new(valueref.MakeReference(offset, certificate)), err, nil
 		}

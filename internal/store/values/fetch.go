@@ -21,12 +21,21 @@ type FetchFunction func(missing *Missing) ([]protocol.Bytes, error)
 
 // FetchNext requests the most urgent value that source may have, and durably stores the missing ones among the
 // result. It returns their size, and the error of fetch or a local fault. Calls for different sources may overlap.
+// After the first refusal of a replaced value it requests the next one, because a restore can leave thousands that no source has.
 func (r *Repairer) FetchNext(source protocol.Endpoint, fetch FetchFunction) (byteCount int, err error) {
-	inventory := r.Store.GetInventory()
-	item := inventory.startRequest(source)
-	if item == nil {
-		return 0, nil
+	for continues := true; continues && byteCount == 0 && err == nil; {
+		item := r.Store.GetInventory().startRequest(source)
+		if item == nil {
+			break
+		}
+		r.Store.GetInventory().runLocked(func() { continues = item.IsReplaced() && item.failures[source].time.IsZero() })
+		byteCount, err = r.fetchItem(item, source, fetch)
 	}
+	return byteCount, err
+}
+
+func (r *Repairer) fetchItem(item *Item, source protocol.Endpoint, fetch FetchFunction) (byteCount int, err error) {
+	inventory := r.Store.GetInventory()
 	fetched, err := fetch(&item.Missing)
 	if err == nil {
 		byteCount, err = r.storeValues(fetched)
@@ -35,7 +44,8 @@ func (r *Repairer) FetchNext(source protocol.Endpoint, fetch FetchFunction) (byt
 		if item.failures == nil {
 			item.failures = map[protocol.Endpoint]failure{}
 		}
-		item.dueTime, item.failures[source] = time.Time{}, failure{time.Now(), err == nil}
+		item.dueTime, item.failures[source] = time.Time{}, failure{time.Now(), err == nil || item.failures[source].isRefusal}
+		inventory.failingSources[source] = err != nil
 	})
 	return byteCount, err
 }

@@ -49,7 +49,7 @@ type Item struct {
 // failure is the latest unsuccessful request for a value to one source.
 type failure struct {
 	time time.Time
-	// isRefusal says that the source has answered that it lacks the value.
+	// isRefusal says that the source has answered this or an earlier request that it lacks the value.
 	isRefusal bool
 }
 
@@ -59,7 +59,7 @@ func (i *Item) IsReplaced() bool { return i.replacedSize > 0 }
 // IsArriving reports whether the write has only just been applied without its value, as is usual for a large one.
 func (i *Item) IsArriving() bool { return i.Write != nil && time.Since(i.addedTime) < usualArrivalTime }
 
-// IsRefusedBy reports whether each of sources has answered its latest request that it lacks the value.
+// IsRefusedBy reports whether each of sources has answered that it lacks the value.
 func (i *Item) IsRefusedBy(sources []protocol.Endpoint) bool {
 	return !slices.ContainsFunc(sources, func(source protocol.Endpoint) bool { return !i.failures[source].isRefusal })
 }
@@ -84,6 +84,8 @@ type Inventory struct {
 	suspects map[protocol.Hash]bool
 	// arrivals has a channel for each awaited blob, which is closed when it is no longer missing.
 	arrivals map[protocol.Hash]chan struct{}
+	// failingSources is true for a source whose latest request has ended with an error.
+	failingSources map[protocol.Endpoint]bool
 
 	// The first unscannedSize entries, and the records loaded before them, may have absent values that items lacks.
 	unscannedSize uint64
@@ -95,7 +97,17 @@ type Inventory struct {
 
 // NewInventory returns the inventory of a store whose values are not verified yet.
 func NewInventory() *Inventory {
-	return &Inventory{items: map[writeID]*Item{}, suspects: map[protocol.Hash]bool{}, arrivals: map[protocol.Hash]chan struct{}{}}
+	return &Inventory{
+		items: map[writeID]*Item{}, suspects: map[protocol.Hash]bool{}, arrivals: map[protocol.Hash]chan struct{}{}, failingSources: map[protocol.Endpoint]bool{},
+	}
+}
+
+// ListWorkingSources returns those of sources whose latest request has not ended with an error.
+func (v *Inventory) ListWorkingSources(sources []protocol.Endpoint) (working []protocol.Endpoint) {
+	v.runLocked(func() {
+		working = slices.DeleteFunc(slices.Clone(sources), func(source protocol.Endpoint) bool { return v.failingSources[source] })
+	})
+	return working
 }
 
 func (v *Inventory) runLocked(action func()) {

@@ -1,0 +1,292 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/server"
+	"github.com/tallyrod/tallyrod/internal/server/recovery"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+var runsAllProcedures = flag.Bool("all-procedures", false, "run every procedure of TestRestoreAfterProcedure, and require each recovery within 30 s")
+
+// overwritingLoad keeps overwriting a few small and large values, and records the last confirmed write of each.
+type overwritingLoad struct {
+	confirmed sync.Map
+	count     atomic.Int64
+}
+
+func (l *overwritingLoad) overwriteKey(ctx context.Context, writer *client.Client, key string, repeatCount int) {
+	for index := 0; ctx.Err() == nil; index++ {
+		value := bytes.Repeat(fmt.Appendf(nil, "%10d", index), repeatCount)
+		if status, err := writer.Put(ctx, key, value); err == nil {
+			l.confirmed.Store(key, client.Item{Version: status.Version, Value: value})
+			l.count.Add(1)
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+// restoreTrial is a cluster under an overwritingLoad.
+type restoreTrial struct {
+	*ownerCluster
+	load overwritingLoad
+	// voters are the servers of the devnet that still vote, and addedVoter is the successor of another one, or nil.
+	voters       []*deployment.Node
+	addedVoter   *addedNode
+	addedProcess *backgroundProcess
+}
+
+// restoreProcedure is what happens between a backup of the voters and their restore.
+type restoreProcedure struct {
+	prepare, run func(*restoreTrial)
+	groupCount   int
+	// needsMigration says that no member has the entries after the backup, or that most voters of the backup are gone.
+	needsMigration bool
+}
+
+func listRestoreProcedures() map[string]restoreProcedure {
+	procedures := map[string]restoreProcedure{
+		"replace_server": {run: (*restoreTrial).replaceServer},
+		"start_from_empty_disks": {run: func(r *restoreTrial) {
+			injectFault(r.T, r.cluster, devnet.Fault{Kind: devnet.FaultWipeDisk, Role: deployment.RoleServer, Count: len(r.voters)})
+			r.voters = r.voters[1:] // The first one keeps its disk, which has the new Raft history.
+		}},
+		"exchange_groups": {groupCount: 2, run: func(r *restoreTrial) {
+			r.editNodeList(func(nodes *nodeList) { slices.Reverse(nodes.AggregatorGroups) })
+			r.runCommand("configure nodes.yaml --config owner.yaml --wait handover")
+		}},
+		"prune_with_bucket": {
+			prepare: func(r *restoreTrial) {
+				storage := s3test.Start(r.T)
+				r.restartServers(func(config *server.Config) {
+					config.ObjectStorage, config.Retention, config.RaftLogBytes = &storage.Config, time.Second, 64<<10
+				})
+			},
+			run: (*restoreTrial).pruneServers,
+		},
+	}
+	for count := 1; count <= 4; count++ {
+		procedures[fmt.Sprintf("replace_%d_aggregators", count)] = restoreProcedure{run: func(r *restoreTrial) { r.replaceAggregators(count) }}
+		procedures[fmt.Sprintf("rebuild_%d_aggregators", count)] = restoreProcedure{
+			prepare: (*restoreTrial).pruneFirstEntries, needsMigration: count == 4,
+			run: func(r *restoreTrial) {
+				for _, n := range r.cluster.ListNodes(deployment.RoleAggregator)[:count] {
+					r.wipeNode(n, "loaded the directory from a listing")
+				}
+			},
+		}
+	}
+	return procedures
+}
+
+func (r *restoreTrial) replaceServer() {
+	replaced := r.voters[0]
+	added := r.prepareNode("new-server")
+	r.voters, r.addedVoter = r.voters[1:], &added
+	for _, n := range r.cluster.ListNodes(deployment.RoleServer) {
+		editYAML(r.ownerCluster, n.ConfigPath(), n.ConfigPath(), func(config *server.Config) {
+			config.Peers, config.MembershipVersion = append(config.Peers, added.peer), 1
+			config.Voters[slices.Index(config.Voters, replaced.PublicKey)] = added.peer.PublicKey
+		})
+	}
+	editYAML(r.ownerCluster, replaced.ConfigPath(), r.getPath(added.name+".yaml"), func(config *server.Config) { added.applyTo(&config.Config) })
+	r.stopNodes(replaced)
+	r.addedProcess = r.startProcess("server --config " + added.name + ".yaml")
+	r.waitUntilReady(added.endpoint)
+	r.editNodeList(func(nodes *nodeList) { nodes.Servers[0] = added.endpoint })
+	r.runCommand("configure nodes.yaml --config owner.yaml")
+}
+
+// replaceAggregators replaces the first one and then the others, whose replay then finds certificates of an unknown configuration.
+func (r *restoreTrial) replaceAggregators(count int) {
+	for _, indexes := range [][]int{{0}, []int{1, 2, 3}[:count-1]} {
+		if len(indexes) == 0 {
+			continue
+		}
+		r.editNodeList(func(nodes *nodeList) {
+			for _, index := range indexes {
+				nodes.AggregatorGroups[0][index] = r.addAggregator(fmt.Sprint("new-aggregator-", index)).endpoint
+			}
+		})
+		r.runCommand("configure nodes.yaml --config owner.yaml --wait handover")
+		for _, index := range indexes {
+			r.stopNodes(r.cluster.ListNodes(deployment.RoleAggregator)[index])
+		}
+	}
+}
+
+func (r *restoreTrial) pruneServers() {
+	r.saveWrites("client.yaml", client.Mutation{Key: "demo/pruned", Value: []byte("first")})
+	r.saveWrites("client.yaml", client.Mutation{Key: "demo/pruned", Value: []byte("second")})
+	r.fillLog("demo/fill/")
+	r.waitUntilWritePruned(deployment.RoleServer, "demo/pruned", 1)
+}
+
+// pruneFirstEntries makes the log older than every retention, so that an empty aggregator loads a listing. The aggregators retain all later entries.
+func (r *restoreTrial) pruneFirstEntries() {
+	setEntryRetention := func(retention time.Duration) {
+		for _, n := range r.cluster.ListNodes(deployment.RoleAggregator) {
+			editYAML(r.ownerCluster, n.ConfigPath(), n.ConfigPath(), func(config *aggregator.Config) { config.EntryRetention = retention })
+		}
+	}
+	setEntryRetention(time.Second)
+	r.restartServers(func(config *server.Config) { config.Retention = time.Second })
+	r.pruneServers()
+	r.waitUntilWritePruned(deployment.RoleAggregator, "demo/pruned", 1)
+	setEntryRetention(time.Hour)
+	injectFault(r.T, r.cluster, devnet.Fault{Kind: devnet.FaultRestart})
+}
+
+func (r *restoreTrial) waitUntilReady(endpoint protocol.Endpoint) {
+	testutil.WaitUntil(r.T, commandTimeout, endpoint.URL+" is ready", func() bool {
+		_, err := transport.Get(r.Context(), endpoint, node.ReadinessPath)
+		return err == nil
+	})
+}
+
+func (r *restoreTrial) waitForConfirmedWrites() {
+	expectedCount := r.load.count.Load() + 16
+	testutil.WaitUntil(r.T, commandTimeout, "writes are confirmed", func() bool { return r.load.count.Load() >= expectedCount })
+}
+
+// backUpVoters returns the function that starts the remaining voters from their backups, and an added one from an empty disk.
+func (r *restoreTrial) backUpVoters() (restore func()) {
+	getBackupPath := func(n *deployment.Node) string { return r.getPath("backup-" + n.Name) }
+	for _, n := range r.voters {
+		injectFault(r.T, r.cluster, devnet.Fault{Kind: devnet.FaultKill, NodeNames: []string{n.Name}, OnStart: func() {
+			r.expectNoError(os.CopyFS(getBackupPath(n), os.DirFS(n.DataDirectory())))
+		}})
+	}
+	return func() {
+		restartAll := r.stopNodes(r.voters...)
+		for _, n := range r.voters {
+			r.expectNoError(os.RemoveAll(n.DataDirectory()))
+			r.expectNoError(os.Rename(getBackupPath(n), n.DataDirectory()))
+		}
+		if added := r.addedVoter; added != nil {
+			r.addedProcess.stopWith(syscall.SIGKILL)
+			r.expectNoError(os.RemoveAll(r.getPath(added.name + "-data")))
+			r.startProcess("server --config " + added.name + ".yaml")
+		}
+		if len(r.voters) == 2 && r.addedVoter == nil {
+			testutil.WaitUntil(r.T, commandTimeout, "the third voter stops serving", func() bool {
+				_, err := transport.Get(r.Context(), r.cluster.ListNodes(deployment.RoleServer)[0].Endpoint, node.ReadinessPath)
+				return err != nil
+			})
+		}
+		restartAll()
+	}
+}
+
+func runRestoreTrial(t *testing.T, procedure restoreProcedure) {
+	d := newTestDirectory(t)
+	cluster, err := devnet.Start(t.Context(), devnet.Options{
+		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4, AggregatorGroupCount: procedure.groupCount,
+		Settings: deployment.Settings{Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond, EpochBlocks: 46}},
+	})
+	d.expectNoError(err)
+	t.Cleanup(cluster.Stop)
+	d.expectNoError(cluster.WriteClientFiles(t.Context()))
+	r := &restoreTrial{ownerCluster: &ownerCluster{d, cluster}, voters: cluster.ListNodes(deployment.RoleServer)}
+	if procedure.prepare != nil {
+		procedure.prepare(r)
+	}
+	options := client.Options{Confirmation: client.ConfirmationRequire}
+	writer := r.openClient("client.yaml", options)
+	ctx, stopWriters := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stopWriters()
+	for index, repeatCount := range []int{1, 1, 100, 4000} {
+		writers.Go(func() { r.load.overwriteKey(ctx, writer, fmt.Sprint("demo/load/", index), repeatCount) })
+	}
+	r.waitForConfirmedWrites()
+	restore := r.backUpVoters()
+	unchanged := client.Mutation{Key: "demo/key", Value: bytes.Repeat([]byte("unchanged"), 5000)}
+	r.saveWrites("client.yaml", unchanged)
+	procedure.run(r)
+	r.waitForConfirmedWrites()
+	time.Sleep(5 * 46 * 100 * time.Millisecond / 2) // The aggregators delete a replaced value after 2 epochs.
+
+	restore()
+	startTime, generation := time.Now(), uint64(0)
+	if procedure.needsMigration {
+		testutil.WaitUntil(t, commandTimeout, "status names the remedy", func() bool {
+			output, _ := r.newCommand("status").Output()
+			return strings.Contains(string(output), recovery.RefusalPruned)
+		})
+	} else {
+		r.waitForConfirmedWrites()
+	}
+	t.Logf("the voters served, or status named the remedy, after %s", time.Since(startTime).Round(time.Millisecond))
+	if *runsAllProcedures && time.Since(startTime) > 30*time.Second {
+		t.Error("that is over 30 s")
+	}
+	stopWriters()
+	writers.Wait()
+	if procedure.needsMigration {
+		r.describeSuccessor()
+		r.startSuccessor("")
+		generation++
+	}
+	reader := r.openClient("client.yaml", options)
+	r.expectItem(reader, unchanged.Key, 1, string(unchanged.Value))
+	for key, confirmed := range r.load.confirmed.Range {
+		// A later write has a higher counter as its value, and may have applied without a confirmation.
+		if actual, expected := r.readItem(reader, key.(string)), confirmed.(client.Item); actual.Version < expected.Version || bytes.Compare(actual.Value, expected.Value) < 0 {
+			t.Errorf("key %q has version %d and value %.10q; expected at least %d and %.10q", key, actual.Version, actual.Value, expected.Version, expected.Value)
+		}
+	}
+	r.waitUntilConsistent(reader, generation)
+	if procedure.needsMigration {
+		return
+	}
+	// No node has the replaced large values, and readiness must not wait for a stopped voter to say so.
+	if r.addedVoter == nil {
+		r.waitUntilReady(r.voters[0].Endpoint)
+		r.stopNodes(r.voters[0])
+		time.Sleep(2 * time.Second) // Each value is requested every second.
+	}
+	r.waitUntilReady(r.voters[1].Endpoint)
+	r.expectNoError(r.cluster.CheckExits())
+}
+
+// TestRestoreAfterProcedure takes a backup, runs one procedure and restores the voters, all under load.
+func TestRestoreAfterProcedure(t *testing.T) {
+	testutil.RequireLongTests(t)
+	procedures, names := listRestoreProcedures(), []string{"replace_server", "exchange_groups"}
+	if *runsAllProcedures {
+		names = slices.Sorted(maps.Keys(procedures))
+	} else {
+		t.Parallel() // The bucket of the full set needs the environment.
+	}
+	for _, name := range names {
+		t.Run(name, func(t *testing.T) {
+			if name != "prune_with_bucket" {
+				t.Parallel()
+			}
+			runRestoreTrial(t, procedures[name])
+		})
+	}
+}
