@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/aggregator"
@@ -69,7 +72,13 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	c.expectItem(phone, "demo/key", 2, "value")
 
 	// A wiped server copies the archived hashes from its peers, and a wiped aggregator from its sources.
+	// The servers' bucket has lost them, so those peers first fetch them from an aggregator.
+	lostNames := slices.DeleteFunc(storage.ListObjects("/hashes/"), func(name string) bool { return strings.Contains(name, string(deployment.RoleAggregator)) })
+	c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, lostNames[0], minio.RemoveObjectOptions{}))
 	c.wipeNode(servers[0], "copied the history of the log")
+	if names := storage.ListObjects(lostNames[0]); !slices.Contains(names, lostNames[0]) {
+		t.Errorf("the object %s was not uploaded again", lostNames[0])
+	}
 	c.wipeNode(aggregators[0], "listening")
 	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultRestart})
 	c.expectItem(c.openClient("client.yaml", client.Options{Store: stores[1]}), "demo/key", 2, "value")

@@ -106,7 +106,9 @@ type replica struct {
 	isDiskFull bool
 	// isHistoryLost is true while every peer answers that it lacks the missing part of the log too.
 	isHistoryLost atomic.Bool
-	drainTimeout  time.Duration
+	// isRunning is set once every other field is. The store reads its bucket from the start.
+	isRunning    atomic.Bool
+	drainTimeout time.Duration
 	// stop ends ctx, and Run with an error.
 	ctx  context.Context
 	stop context.CancelCauseFunc
@@ -214,7 +216,7 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
-		options.HashArchive = r.bucket.NewHashArchive(ctx)
+		options.HashArchive = r.bucket.NewRepairingHashArchive(ctx, r.fetchHashGroup)
 		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			r.values = r.bucket.NewValues(ctx, local)
 			r.values.RunIfMovable = r.runIfValueIsSaved
@@ -249,6 +251,7 @@ func (r *replica) run(callerCtx context.Context) error {
 	ctx, stop := context.WithCancelCause(context.WithoutCancel(callerCtx))
 	group, ctx := errgroup.WithContext(ctx)
 	r.ctx, r.stop = ctx, stop
+	r.isRunning.Store(true)
 	group.Go(func() error {
 		defer stop(nil)
 		select {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
@@ -32,6 +33,38 @@ func (b *Bucket) NewHashArchive(ctx context.Context) directory.HashArchive {
 	}
 }
 
+// NewRepairingHashArchive is NewHashArchive with a second source. It uploads a missing group again from the verified result of fetchGroup.
+func (b *Bucket) NewRepairingHashArchive(ctx context.Context, fetchGroup func(group uint64) ([]byte, error)) directory.HashArchive {
+	readArchive := b.NewHashArchive(ctx)
+	var repairs singleflight.Group
+	return func(group uint64, offset, byteCount int) ([]byte, error) {
+		if content, err := readArchive(group, offset, byteCount); !errors.Is(err, errMissing) {
+			return content, err
+		}
+		content, err, _ := repairs.Do(formatHashGroupName(group), func() (any, error) {
+			content, err := fetchGroup(group)
+			if err == nil {
+				_ = b.storeHashGroup(ctx, group, content) // The bucket counts a failure, and the next read repeats the repair.
+			}
+			return content, err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%w, and %w", errMissing, err)
+		}
+		return content.([]byte)[offset:][:byteCount], nil
+	}
+}
+
+func (b *Bucket) storeHashGroup(ctx context.Context, group uint64, content []byte) error {
+	target := object{name: formatHashGroupName(group), maxBytes: int64(len(content)), check: func(stored []byte) error {
+		if !bytes.Equal(stored, content) {
+			return errors.New("the object differs from the log's hashes")
+		}
+		return nil
+	}}
+	return b.ensureObject(ctx, target, func() ([]byte, error) { return content, nil })
+}
+
 // RunHashUploads moves the hashes of pruned entries from store to the bucket, every interval until ctx ends.
 func (b *Bucket) RunHashUploads(ctx context.Context, store *directory.Store, interval time.Duration, logger *slog.Logger) error {
 	return wait.Repeat(ctx, interval, func() error {
@@ -51,15 +84,7 @@ func (b *Bucket) archiveHashes(ctx context.Context, store *directory.Store, logg
 		var uploads errgroup.Group
 		for _, group := range groups {
 			uploads.Go(func() error {
-				return store.ArchiveHashGroup(group, func(content []byte) error {
-					target := object{name: formatHashGroupName(group), maxBytes: int64(len(content)), check: func(stored []byte) error {
-						if !bytes.Equal(stored, content) {
-							return errors.New("the object differs from the log's hashes")
-						}
-						return nil
-					}}
-					return b.ensureObject(ctx, target, func() ([]byte, error) { return content, nil })
-				})
+				return store.ArchiveHashGroup(group, func(content []byte) error { return b.storeHashGroup(ctx, group, content) })
 			})
 		}
 		if err := uploads.Wait(); err != nil {

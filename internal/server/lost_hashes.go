@@ -1,0 +1,54 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// hashGroupTimeout allows an aggregator to read a group from its own bucket, and to send its 2 MiB.
+const hashGroupTimeout = 20 * time.Second
+
+// fetchHashGroup returns the log hashes of a group that the bucket has lost. It verifies them against their root on the local disk.
+func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
+	if !r.isRunning.Load() {
+		return nil, errors.New("the replica is starting")
+	}
+	root, err := r.store.ReadNode(protocol.NodeID{Level: uint8(bits.TrailingZeros(api.HashGroupEntries)), Index: group})
+	if err != nil {
+		return nil, err
+	}
+	_, members := r.listValueSources()
+	for _, index := range rand.Perm(len(members)) {
+		var content []byte
+		if content, err = r.requestHashGroup(members[index], group, root); err == nil {
+			r.node.Logger.Warn("fetched log hashes that object storage has lost", "first_index", group*api.HashGroupEntries, "url", members[index].URL)
+			return content, nil
+		}
+	}
+	return nil, fmt.Errorf("no aggregator has provided hash group %d; if none has it, have the owner run `tallyrod migrate`: %w", group, err)
+}
+
+func (r *replica) requestHashGroup(member protocol.Endpoint, group uint64, root protocol.Hash) (content []byte, err error) {
+	ctx, cancel := context.WithTimeout(r.ctx, hashGroupTimeout)
+	defer cancel()
+	var response api.HashGroup
+	if err := r.callValueSource(ctx, member, api.RouteHashGroup, &api.HashGroupRequest{Group: group}, &response); err != nil {
+		return nil, err
+	}
+	var subtree protocol.Frontier
+	for _, leaf := range response.Leaves {
+		subtree.Append(leaf)
+		content = append(content, leaf[:]...)
+	}
+	if subtree.Size != api.HashGroupEntries || subtree.Head().Root != root {
+		return nil, fmt.Errorf("the %d hashes from %s do not have the root of group %d", subtree.Size, member.URL, group)
+	}
+	return content, nil
+}
