@@ -1,12 +1,19 @@
 package aggregator
 
 import (
+	"context"
+
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // compareLog handles api.RouteCompareLog, with which a restarted server finds and loads the entries that it lacks.
-func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison {
+func (a *aggregator) compareLog(ctx context.Context, request *api.CompareRequest) (wire.Message, error) {
+	if request.WithPage {
+		a.log.follower.FencePages(request.Size, a.isServerKey(inbound.GetRegisteredKey(ctx)))
+	}
 	queuedSize, audited, stored := a.log.follower.GetQueuedSize(), a.status.Load(), a.log.Store.GetStatus()
 	response := &api.LogComparison{IsRecovered: audited.IsRecovered, FirstIndex: stored.FirstIndex, Size: stored.Head.Size, View: stored.Checkpoint}
 	if audited.LargestView.Size > response.View.Size {
@@ -20,7 +27,7 @@ func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison 
 		response.Size = max(response.Size, queuedSize)
 	}
 	if !request.WithPage || request.Size >= stored.Head.Size {
-		return response
+		return response, nil
 	}
 	// The second page has a certificate in place of a large value that this node lacks.
 	for _, entries := range []protocol.EntriesRequest{{Start: request.Size, WithValues: true}, {Start: request.Size, WithInlineValues: true}} {
@@ -29,5 +36,5 @@ func (a *aggregator) compareLog(request *api.CompareRequest) *api.LogComparison 
 			break
 		}
 	}
-	return response
+	return response, nil
 }

@@ -1,11 +1,9 @@
 package aggregator
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/api"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // A member without the ledger replays nothing, like one whose disk has stalled.
@@ -49,9 +47,7 @@ func TestPageThatWasSentBeforeAComparisonIsRefusedAfterIt(t *testing.T) {
 	})
 	_ = c.callAggregator(0, api.RouteCosign, delayed, new(api.CosignResponse)) // A refusal is the expected result.
 	c.requireNoError(c.callSignedRoute(0, api.RouteCompareLog, &api.CompareRequest{WithPage: true}, &second))
-	var err error
 	if second.Size != first.Size {
-		err = fmt.Errorf("the size is %d after the delayed page; expected %d, as in the first comparison", second.Size, first.Size)
+		t.Errorf("the size is %d after the delayed page; expected %d, as in the first comparison", second.Size, first.Size)
 	}
-	testutil.ExpectFailure(t, err)
 }

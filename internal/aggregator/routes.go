@@ -59,9 +59,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(protocol.RouteLogProof, maxQueryBytes, handleWire(maxProofCalls, a.handleLogProof))
 	a.registerLogRoutes()
 	a.registerMemberRead()
-	a.node.HandleSigned(a.identity, api.RouteCompareLog, maxQueryBytes, handleWire(maxPageCalls, func(_ context.Context, request *api.CompareRequest) (wire.Message, error) {
-		return a.compareLog(request), nil
-	}))
+	a.node.HandleSigned(a.identity, api.RouteCompareLog, maxQueryBytes, handleWire(maxPageCalls, a.compareLog))
 	server.Handle(protocol.RouteDiskLow, 0, a.handleDiskLow)
 	server.Handle(RouteGossip, maxGossipBytes, handleWire(maxBackgroundCalls, a.handleGossip))
 	a.node.HandleSigned(a.identity, RouteSummary, maxQueryBytes, handleWire(maxBackgroundCalls, a.handleSummary))

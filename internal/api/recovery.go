@@ -11,7 +11,7 @@ const RouteCompareLog = "/v4/compare-log" // CompareRequest, LogComparison
 // CompareRequest asks how an aggregator's log relates to a replica's log of Size entries.
 type CompareRequest struct {
 	Size uint64
-	// WithPage asks for the entries from index Size on, with their values.
+	// WithPage asks for the entries from index Size on, with their values. The aggregator then takes the entry at that index from no page that may be older than the request.
 	WithPage bool
 }
 

@@ -265,7 +265,9 @@ func (c *Core) queryVoters() {
 
 // catchUp loads the next entries. It reports whether there are none, and the log contains those of a quorum and every known checkpoint.
 func (c *Core) catchUp(size uint64) bool {
-	if c.proposeLoad(size) || !c.hasQuorum(c.isContained) {
+	// A follower's log may grow faster than the members respond, and it sequences nothing.
+	isFollower := !c.cluster.Leader.IsZero() && c.cluster.Leader != c.config.Key
+	if c.proposeLoad(size) || !c.hasQuorum(func(node *aggregator) bool { return c.isContained(node) && (isFollower || node.isFencedAt(size)) }) {
 		return false
 	}
 	if c.graceExpiry == 0 {

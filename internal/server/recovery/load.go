@@ -110,9 +110,7 @@ func (c *Core) proposeLoad(size uint64) bool {
 func (c *Core) selectEntries(source *aggregator, sources []*aggregator) (load Load, byteCount int) {
 	page := &source.page
 	// The first member to respond may be the only one that lacks a value.
-	mayOmitValues := c.hasQuorum(func(node *aggregator) bool {
-		return node.request == api.CompareRequest{Size: page.Start.Size, WithPage: true}
-	})
+	mayOmitValues := c.hasQuorum(func(node *aggregator) bool { return node.isFencedAt(page.Start.Size) })
 	load.Start = page.Start
 	holders, shorter := slices.Clone(sources), c.listResponders(c.isContained)
 	for offset, encoded := range page.Entries {

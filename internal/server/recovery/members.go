@@ -65,8 +65,10 @@ func (c *Core) queryAggregators(size uint64) {
 			if c.now < node.nextQueryTime || c.isLoadPending(size) {
 				continue
 			}
-			request := api.CompareRequest{Size: size, WithPage: groupIndex < len(cosigning) && c.canLoad()}
-			if node.nextQueryTime = c.now + QueryTimeout; c.status.IsCurrent || request.WithPage {
+			// The request for a page also fences the member against late pages. Only the leader needs one that is not empty.
+			needsFence := !c.status.IsCurrent && !c.cluster.IsRecovering && (node.response == nil || node.response.Size <= size)
+			request := api.CompareRequest{Size: size, WithPage: groupIndex < len(cosigning) && (c.canLoad() || needsFence)}
+			if node.nextQueryTime = c.now + QueryTimeout; c.status.IsCurrent || (request.WithPage && c.canLoad()) {
 				node.nextQueryTime = c.now + monitorInterval
 			}
 			c.queryCount++
@@ -103,6 +105,11 @@ func (c *Core) AddComparison(query Query, response *api.LogComparison) {
 // isContained reports whether the replica's log contains that of node.
 func (c *Core) isContained(node *aggregator) bool {
 	return node.response.Prefix.Size == node.response.Size && !c.lacksHead(node.response.Prefix)
+}
+
+// isFencedAt reports whether node has responded to a request for the entries from index on.
+func (a *aggregator) isFencedAt(index uint64) bool {
+	return a.request == api.CompareRequest{Size: index, WithPage: true}
 }
 
 // isConflicting reports whether node holds another branch.

@@ -23,11 +23,14 @@ type receivedPage struct {
 	err error
 	// pushedBytes is the size of a page in a pageQueue.
 	pushedBytes int
+	// requestTime is zero for a pushed page, and isAnonymous says that PushAnonymous has taken it.
+	requestTime time.Time
+	isAnonymous bool
 }
 
 // fetchPage asks for the inline values if this node needs values, and for the larger ones too with withAllValues.
 func (f *Follower) fetchPage(source Source, start uint64, withAllValues bool) *receivedPage {
-	page, request := &receivedPage{start: start}, protocol.EntriesRequest{Start: start, WithValues: withAllValues, WithInlineValues: f.auditor.GetProgress().NeedsValues}
+	page, request := &receivedPage{start: start, requestTime: time.Now()}, protocol.EntriesRequest{Start: start, WithValues: withAllValues, WithInlineValues: f.auditor.GetProgress().NeedsValues}
 	page.err = source(protocol.RouteEntries, &api.PageRequest{EntriesRequest: request, AcceptsProposal: true}, &page.response)
 	page.response.Values = page.response.Values[:min(len(page.response.Values), len(page.response.Entries))]
 	for offset, value := range page.response.Values {
@@ -75,6 +78,9 @@ func (f *Follower) fetchEntries(_ context.Context, attempt *Attempt) error {
 	if errors.Is(err, directory.ErrMissingValue) { // A large value has no certificate that this node accepts.
 		page = f.fetchPage(attempt.Source, f.store.Size(), true)
 		err = f.replayPage(page)
+	}
+	if errors.Is(err, errFenced) {
+		return nil // It is no fault of the source, and the next attempt asks again.
 	}
 	if err != nil || !attempt.Report(page.measure()) {
 		return err
@@ -170,6 +176,9 @@ func (f *Follower) appendPage(page *receivedPage) (response *api.Page, invalid *
 	}
 	f.replayMutex.Lock()
 	defer f.replayMutex.Unlock()
+	if f.isFenced(page) {
+		return nil, nil, errFenced
+	}
 	response, decoded := &page.response, page.decoded
 	if size := f.store.Size(); page.start < size {
 		if response, err = f.trimPage(page, size); err != nil || (len(response.Entries) == 0 && response.GetProposal().Head.Size > size) {

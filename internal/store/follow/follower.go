@@ -76,7 +76,8 @@ type Follower struct {
 	// size is that of the log.
 	size wait.Value[uint64]
 
-	pushedEntries pageQueue
+	pushedEntries               pageQueue
+	serverFence, anonymousFence fence
 	// pushedCheckpoint is that of the latest pushed page without entries, until it is stored.
 	pushedCheckpoint atomic.Pointer[protocol.Checkpoint]
 	// pushed wakes replayPushed.

@@ -72,7 +72,7 @@ func (q *pageQueue) findPage(matches func(*receivedPage) bool) *receivedPage {
 // Pages may overlap. After a gap, or a value that a page omits, the Follower fetches what is missing.
 func (f *Follower) Push(start uint64, response *api.Page) {
 	f.authenticatedPushTime.Store(new(time.Now()))
-	f.queuePage(start, response)
+	f.queuePage(start, response, false)
 }
 
 // ExpectPush follows a server's progress query, which shows that its pages are still crossing the link. A poll would fetch them again.
@@ -92,7 +92,7 @@ func (f *Follower) PushAnonymous(start uint64, response *api.Page) {
 	}
 	if len(response.Entries) == 0 {
 		if response.Checkpoint.Size > f.store.GetStatus().Checkpoint.Size && f.log.VerifyCheckpoint(response.Checkpoint) == nil {
-			f.queuePage(start, response)
+			f.queuePage(start, response, true)
 		}
 		return
 	}
@@ -104,17 +104,20 @@ func (f *Follower) PushAnonymous(start uint64, response *api.Page) {
 		return
 	}
 	if _, err := NewProposedPage(start, *response); err == nil {
-		f.queuePage(start, response)
+		f.queuePage(start, response, true)
 	}
 }
 
-func (f *Follower) queuePage(start uint64, response *api.Page) {
+func (f *Follower) queuePage(start uint64, response *api.Page, isAnonymous bool) {
 	if len(response.Entries) == 0 {
 		f.pushedCheckpoint.Store(new(response.Checkpoint))
 		wait.Notify(f.pushed)
 		return
 	}
-	page := &receivedPage{start: start, response: *response}
+	page := &receivedPage{start: start, response: *response, isAnonymous: isAnonymous}
+	if f.isFenced(page) {
+		return
+	}
 	page.pushedBytes, _ = page.measure()
 	f.pushedEntries.addPage(page)
 	wait.Notify(f.pushed)
@@ -172,7 +175,7 @@ func (f *Follower) appendPushed(pages []*receivedPage, end uint64) error {
 		previousSize := f.store.Size()
 		if err := f.replayPage(page); err == nil {
 			f.lastPush.Store(&pushedReplay{time.Now(), int(page.getEnd() - min(previousSize, page.getEnd()))})
-		} else if errors.Is(err, directory.ErrMissingValue) {
+		} else if errors.Is(err, directory.ErrMissingValue) || errors.Is(err, errFenced) {
 			f.lastPush.Store(nil) // The stream cannot continue the log, so the polls start at once.
 		} else if IsLocalFault(err) {
 			return err
@@ -238,7 +241,7 @@ func joinPages(pages []*receivedPage) *receivedPage {
 		return nil
 	}
 	first, last := pages[0], pages[len(pages)-1]
-	joined, nodes := &receivedPage{start: first.start}, protocol.PartialTree{}
+	joined, nodes := &receivedPage{start: first.start, isAnonymous: slices.ContainsFunc(pages, func(page *receivedPage) bool { return page.isAnonymous })}, protocol.PartialTree{}
 	joined.response.Checkpoint, joined.response.Proposal = last.response.Checkpoint, last.response.Proposal
 	for _, page := range pages {
 		if page.start != joined.getEnd() || len(page.response.Values) != len(page.response.Entries) {
