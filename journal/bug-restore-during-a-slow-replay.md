@@ -11,6 +11,6 @@ The cause is inferred from the nodes' logs and final states. The simulator's mem
 
 **Rejected.** Calling such a member not recovered. Two recovered members suffice if all four logs are contained, so the other two could still have left the branch.
 
-**Remaining.** A page that reaches a member only after the voters serve can still split the log, as can one that follows a gap.
+**Remaining.** A page that reaches a member only after the voters serve could still split the log, as could one that follows a gap. [A fence](bug-late-page-splits-the-log.md) has since closed both.
 
 **Test.** `TestComparisonIncludesEntriesThatWaitForTheirReplay`. The stall itself was not reproduced on processes.

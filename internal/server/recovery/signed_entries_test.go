@@ -121,6 +121,18 @@ func TestSupersededStoreIsObsoleteWithoutAServingVoter(t *testing.T) {
 	}
 }
 
+// The backup has a batch that a later leader has replaced.
+func TestVotersRecoverFromABackupWithAnUncommittedBatch(t *testing.T) {
+	store, held := openLog(t, "ax"), openLog(t, "abc")
+	c := newLeader(store)
+	runRestore(t, c, store, func(_ int, request api.CompareRequest) *api.LogComparison { return compareSignedLog(t, held, request) })
+	var err error
+	if status := c.GetStatus(); !status.IsCurrent && !status.IsStoreObsolete {
+		err = fmt.Errorf("the voter refuses to serve: %s", c.FindRefusal(store.Size()))
+	}
+	testutil.ExpectFailure(t, err)
+}
+
 // The members have the directory, and could provide it as a listing.
 func TestVotersRecoverAfterTheMembersHavePrunedTheirNextEntries(t *testing.T) {
 	store, held := openLog(t, "a"), openLog(t, "abc")

@@ -1,0 +1,37 @@
+# What a restore of the voters cannot do
+
+`TestRestoreAfterProcedure -all-procedures` takes a backup, runs one of 12 procedures and restores the voters, under a load that overwrites small and large values.
+On 3 shared cores, service resumed after 1.1 to 6.1 s in 11 of them. After four rebuilt aggregators, `status` named a migration in that time, and the migration kept every confirmed write. The test has no upgrade and no key rotation.
+
+## An honest provider can be `unverified`
+
+Take members A to D, and a proposal P that only A holds.
+
+- In the first run the provider is honest. Its voters are restored while A is unreachable, and continue with B, C and D. A returns, and D becomes slow or stops, so the next head that B and C cosign gets no quorum.
+- In the second run the provider cheats. It gives P to A, has B, C and the faulty D confirm a head of another branch for a victim, and never commits to it. D tells nobody else.
+
+B and C receive the same messages in both runs: a valid proposal from A that their logs lack, no commitment that reaches it, and nothing from D. If they report nothing, the confirmed head is never audited. If they report `overdue`, the first run is `unverified`.
+So no rule of the members separates the two, and a signed statement that a restore has happened is one that the cheat would sign too. A split of two against two is the same pair of runs, with D showing its peers P instead of nothing.
+
+That leaves the provider's side:
+
+| Attempt | Result |
+| --- | --- |
+| Abandon nothing that is still in transit | Built: [the fence](bug-late-page-splits-the-log.md). It removes the cause of the only split that was seen without a deliberate partition |
+| Wait for every member before serving | No proposal is abandoned, but one dead or faulty member blocks every cold start. The voters wait 2 s |
+| Add ticks until a commitment passes P's size, which ends its effect | With A on another branch and D silent, only two members cosign, so there is no checkpoint to commit |
+| A leaves its branch at the voters' word | A cheat could then have one member cosign two branches, and confirm both |
+
+The verdict is `unverified` and never `convicted`, and a later `consistent` epoch covers it once D returns.
+
+## Open: the voters cannot go back, or skip ahead
+
+| Case | Why | Remedy that `status` names |
+| --- | --- | --- |
+| No member retains the entries after the backup | A load is a Raft entry, so it cannot be a listing of the directory | Newer disks, or a migration |
+| The backup has a batch that was never committed, or an abandoned branch | The new leader commits and applies its Raft log before it loads, and a store cannot undo that | A migration |
+
+The second case needs a change of leader just after the backup, or two restores. It occurred in 1 of 400 simulator seeds of the cluster workload.
+Discarding the uncommitted end of the Raft log would avoid it. But a voter cannot tell a restore from a power loss, after which that end holds up to a second of confirmed entries, so every such start would depend on a load. It was not built.
+
+Both cases have one cure, which was not built either: one voter loads a verified listing with its values, and starts a new Raft history from which the others take snapshots.
