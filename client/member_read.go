@@ -155,20 +155,28 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	} else if log.ID != batch.cosigners.Log.ID {
 		return errReconfigured
 	}
-	valueByteCount := 0
+	records := make([]protocol.MemberRecord, len(queries))
+	var missing []*protocol.MemberRecord
 	for index, query := range queries {
-		agreed, err := c.findMemberRecord(ctx, log, quorum, index, query.Key)
-		if err == nil && !query.OmitsValue(agreed.Record) && agreed.Value == nil && agreed.Record.ValueHash != protocol.HashBytes(nil) {
-			agreed.Value, err = c.network.fetchMemberValue(ctx, batch.members, agreed.Record)
-		}
-		if err != nil {
+		agreed := &records[index]
+		if *agreed, err = c.findMemberRecord(ctx, log, quorum, index, query.Key); err != nil {
 			return err
 		} else if query.OmitsValue(agreed.Record) {
 			agreed.Value = nil
-		} else if valueByteCount += len(agreed.Value); valueByteCount > protocol.MaxValueBytes {
-			return protocol.Errorf(protocol.CodeTooLarge, "the values of the read exceed %d bytes", protocol.MaxValueBytes)
+		} else if agreed.Value == nil && agreed.Record.ValueHash != protocol.HashBytes(nil) {
+			missing = append(missing, agreed)
 		}
-		items[index] = newItem(query, agreed.Record, agreed.Value, log.Generation)
+	}
+	for len(missing) > 0 && countValueBytes(records) <= protocol.MaxValueBytes {
+		if missing, err = c.network.fetchMemberValues(ctx, batch.members, missing); err != nil {
+			return err
+		}
+	}
+	if countValueBytes(records) > protocol.MaxValueBytes {
+		return protocol.Errorf(protocol.CodeTooLarge, "the values of the read exceed %d bytes", protocol.MaxValueBytes)
+	}
+	for index, agreed := range records {
+		items[index] = newItem(queries[index], agreed.Record, agreed.Value, log.Generation)
 		items[index].Confirmed, items[index].FromAggregators = true, true
 	}
 	c.mutex.Lock()
@@ -179,19 +187,45 @@ func (c *Client) readFromMembers(ctx context.Context, queries []protocol.KeyQuer
 	return nil
 }
 
-// fetchMemberValue fails if the key has changed at every member since record.
-func (n *Network) fetchMemberValue(ctx context.Context, members []*routing.Node, record *protocol.Write) (protocol.Bytes, error) {
-	request := wire.Encode(&protocol.MemberReadRequest{Queries: []protocol.KeyQuery{{Key: record.Key}}, MaxValueBytes: protocol.MaxValueBytes})
-	return routing.Call[protocol.Bytes]{
+func countValueBytes(records []protocol.MemberRecord) (byteCount int) {
+	for _, record := range records {
+		byteCount += len(record.Value)
+	}
+	return byteCount
+}
+
+// fetchMemberValues asks a random member for all values of missing, sets at least one, and returns the records that still lack theirs.
+// It fails if each of their keys has changed at every member.
+func (n *Network) fetchMemberValues(ctx context.Context, members []*routing.Node, missing []*protocol.MemberRecord) ([]*protocol.MemberRecord, error) {
+	request := &protocol.MemberReadRequest{MaxValueBytes: protocol.MaxValueBytes}
+	for _, agreed := range missing {
+		request.Queries = append(request.Queries, protocol.KeyQuery{Key: agreed.Record.Key})
+	}
+	encoded := wire.Encode(request)
+	values, err := routing.Call[map[*protocol.MemberRecord]protocol.Bytes]{
 		Nodes: routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip, WitnessCount: (len(members)-1)/3 + 1,
-		Attempt: func(ctx context.Context, member *routing.Node) (protocol.Bytes, error) {
+		Attempt: func(ctx context.Context, member *routing.Node) (map[*protocol.MemberRecord]protocol.Bytes, error) {
 			var response protocol.MemberReadResponse
-			if err := member.CallWire(ctx, protocol.RouteMemberRead, request, &response); err != nil {
+			if err := member.CallWire(ctx, protocol.RouteMemberRead, encoded, &response); err != nil {
 				return nil, err
-			} else if len(response.Records) != 1 || protocol.HashBytes(response.Records[0].Value) != record.ValueHash {
-				return nil, routing.MarkFinal(fmt.Errorf("the aggregator lacks the value of key %q version %d", record.Key, record.Version))
 			}
-			return response.Records[0].Value, nil
+			values := map[*protocol.MemberRecord]protocol.Bytes{}
+			for index, sent := range response.Records[:min(len(response.Records), len(missing))] {
+				if protocol.HashBytes(sent.Value) == missing[index].Record.ValueHash {
+					values[missing[index]] = sent.Value
+				}
+			}
+			if len(values) == 0 {
+				return nil, routing.MarkFinal(fmt.Errorf("the aggregator lacks the value of key %q version %d", missing[0].Record.Key, missing[0].Record.Version))
+			}
+			return values, nil
 		},
 	}.GetFirst(ctx)
+	var remaining []*protocol.MemberRecord
+	for _, agreed := range missing {
+		if agreed.Value = values[agreed]; agreed.Value == nil {
+			remaining = append(remaining, agreed)
+		}
+	}
+	return remaining, err
 }

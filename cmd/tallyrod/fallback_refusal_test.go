@@ -1,11 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,6 +32,7 @@ func TestReadOutlastsARefusingProviderAndAChangingKey(t *testing.T) {
 
 	var providerStatus atomic.Int64
 	var isChanging atomic.Bool
+	var memberReadCount atomic.Int64
 	config.EndpointOverrides = map[string]string{}
 	memberCount := 0
 	for _, node := range nodes {
@@ -42,6 +45,9 @@ func TestReadOutlastsARefusingProviderAndAChangingKey(t *testing.T) {
 		d.expectNoError(err)
 		forward, memberNumber := httputil.NewSingleHostReverseProxy(target), memberCount
 		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == protocol.RouteMemberRead {
+				memberReadCount.Add(1)
+			}
 			// While the key changes, the last member is down, and the third answers after a write that the first two have missed.
 			switch isDelayed := isChanging.Load() && request.URL.Path == protocol.RouteMemberRead; {
 			case node.Role == deployment.RoleServer:
@@ -71,5 +77,20 @@ func TestReadOutlastsARefusingProviderAndAChangingKey(t *testing.T) {
 		if err != nil || !item.FromAggregators || string(item.Value) != "value" {
 			t.Errorf("with status %d, the read returned %q, from the aggregators: %t, error %v; expected the value from them", status, item.Value, item.FromAggregators, err)
 		}
+	}
+
+	// Only one of these values fits the first response.
+	isChanging.Store(false)
+	value := bytes.Repeat([]byte("v"), 140<<10)
+	_, err = writer.Put(t.Context(), "demo/large", value)
+	d.expectNoError(err)
+	reader, err := client.Open(t.Context(), config, "", client.Options{Fallback: client.FallbackAggregators})
+	d.expectNoError(err)
+	defer reader.Abandon()
+	memberReadCount.Store(0)
+	items, err := reader.GetMany(t.Context(), slices.Repeat([]client.Query{{Key: "demo/large"}}, 64))
+	d.expectNoError(err)
+	if count := memberReadCount.Load(); count > 40 || slices.ContainsFunc(items, func(item client.Item) bool { return !bytes.Equal(item.Value, value) }) {
+		t.Errorf("a read of %d keys has made %d requests; expected every value and at most 40", len(items), count)
 	}
 }

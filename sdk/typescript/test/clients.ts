@@ -84,7 +84,7 @@ export async function signAcknowledgment(
   url: string,
   attestation: Attestation,
   epoch: number,
-  status: "matched" | "unknown",
+  status: "matched" | "unknown" | "conflicting",
 ): Promise<Acknowledgment> {
   const member = getElement(devnet.genesis.log.aggregatorGroups, 0).findIndex((aggregator) => url.startsWith(aggregator.url));
   const statuses = attestation.views.map(() => status);

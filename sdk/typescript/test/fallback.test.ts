@@ -2,11 +2,12 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Client, type Item, MemoryStore, type Transport, type TransportRequest } from "../src/index.js";
+import { Client, hasCode, type Item, MemoryStore, type Transport, type TransportRequest } from "../src/index.js";
 import { sendWithNode } from "../src/node.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
+import type { Endpoint } from "../src/protocol/configuration.js";
 import { findQuorumAcrossRounds, findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
 import { decodeValue, failRequest, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
@@ -118,6 +119,28 @@ test("a read returns a value although its key changes during every round", async
   const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
   const { value, fromAggregators } = await reader.get(key, { signal: AbortSignal.timeout(30_000) });
   assert.deepEqual([decodeValue(value), fromAggregators], ["value", true]);
+});
+
+test("a read of many long keys and small values takes a few requests, and times out without a quorum", async (context) => {
+  const keys = Array.from({ length: 100 }, (_, index) => `demo/${index}/`.padEnd(1000, "k"));
+  const writer = await openTestClient(context, devnet, { confirmation: "require" });
+  await Promise.all(keys.map((key) => writer.put(key, key, { signal: AbortSignal.timeout(120_000) })));
+  let downMembers: Endpoint[] = [];
+  const requests = new Set<Uint8Array>();
+  const transport = interceptRequests((request, forward) => {
+    if (request.url.endsWith("/v1/member-read")) requests.add(request.body);
+    return isServerRequest(request) || downMembers.some(({ url }) => request.url.startsWith(url)) ? failRequest() : forward();
+  });
+  const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+  const items = await reader.getMany(keys, { signal: AbortSignal.timeout(60_000) });
+  assert.deepEqual(
+    items.map(({ value }) => decodeValue(value)),
+    keys,
+  );
+  assert.ok(requests.size < 30, `the read has made ${requests.size} requests`);
+  downMembers = getElement(devnet.genesis.log.aggregatorGroups, 0).slice(2);
+  const outcome = await Promise.race([reader.getMany(keys).catch((error: unknown) => error), sleep(60_000, "no end", { ref: false })]);
+  assert.ok(hasCode(outcome, "unavailable"), String(outcome));
 });
 
 test("an unknown fallback is refused", async () => {

@@ -51,6 +51,8 @@ export class ModelProvider {
   readonly records = new Map<string, Write[]>();
   /** The entries up to these versions are not served. */
   readonly prunedVersions = new Map<string, number>();
+  /** When each write of another client was made. */
+  readonly writeTimes = new Map<Write, number>();
   readonly received: Write[] = [];
   readonly faults: string[];
   isHealthy = false;
@@ -127,10 +129,9 @@ export class ModelProvider {
   }
 
   writeAsOtherClient(key: string, valueHash = ZERO_HASH): void {
-    this.records.set(key, [
-      ...this.listRecords(key),
-      { ...createForeignWrite(key, this.getVersion(key) + 1, valueHash), binding: this.log.getBinding() },
-    ]);
+    const write = { ...createForeignWrite(key, this.getVersion(key) + 1, valueHash), binding: this.log.getBinding() };
+    this.writeTimes.set(write, Date.now());
+    this.records.set(key, [...this.listRecords(key), write]);
   }
 
   rotateKey(): void {

@@ -27,6 +27,8 @@ import { sleep } from "./virtual-time.js";
 
 export const KEYS = ["demo/a", "demo/a", "demo/b"];
 const MAX_CALL_MS = 8000;
+/** The outbox's `maxOfferAgeMs`, and the time for a response, a signature and a commit. */
+const MAX_ANSWER_AGE_MS = 2200;
 const STORE_ERROR = new Error("disk is full");
 
 /** One call of put or delete. */
@@ -84,6 +86,8 @@ export class Model {
   /** The deletions with a stored copy, by operation ID, and the signatures of all stored copies. */
   readonly #forcedKeys = new Map<Hex, string>();
   readonly #storedCopies = new Set<Hex>();
+  /** When each copy was first offered, by its signature. */
+  readonly #offerTimes = new Map<Hex, number>();
   readonly #tabScopes: Scope[] = [];
   #tabs: Tab[];
 
@@ -149,8 +153,10 @@ export class Model {
     const exchanger = provider as unknown as Exchanger;
     const outbox = new OutboxStore(context);
     const sender = new Sender(context, exchanger, outbox, provider as unknown as History);
-    const checkOffer = (copy: Write) =>
+    const checkOffer = (copy: Write) => {
       this.#check(this.#storedCopies.has(copy.signature), `${this.#describeWrite(copy)} is offered before it is stored`);
+      if (!this.#offerTimes.has(copy.signature)) this.#offerTimes.set(copy.signature, Date.now());
+    };
     const onError = (error: unknown) =>
       this.#check(error instanceof TallyrodError || error === STORE_ERROR, `the forcing throws ${String(error)}`);
     runDetached(forceDeletions(context, outbox, sender, (parent, round) => askModelMembers(provider, parent, round, checkOffer), onError));
@@ -334,8 +340,12 @@ export class Model {
         this.#check(other !== operation, `${name} is applied twice`);
         this.#check(!other?.predecessors.includes(operation), `${name} is applied after a later call`);
         const isUnseen = earlier.registrationVersion === 0 && earlier.version > (operation.lastVersion ?? Infinity);
-        // The members may hold a copy while another client writes the key.
-        this.#check(!isUnseen || !!write.forced, `${name} replaces a version that another client wrote after its call`);
+        // A copy that the members hold, or that has no limit, may remove such a version. The writes behind it then replace only its tombstone.
+        const copy = records.slice(0, index + 1).find(({ forced, version }) => forced && version > earlier.version);
+        const earliestAnswerAt = (this.#offerTimes.get(copy?.signature ?? "") ?? 0) - MAX_ANSWER_AGE_MS;
+        const isConcurrent =
+          !!copy && (copy !== write || !copy.maxChainStart || earliestAnswerAt < (this.provider.writeTimes.get(earlier) ?? 0));
+        this.#check(!isUnseen || isConcurrent, `${name} replaces a version that another client wrote after its call`);
       }
     }
   }

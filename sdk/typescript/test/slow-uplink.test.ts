@@ -58,6 +58,19 @@ test("an upload to a silent server is copied within the default timeout", (conte
     assert.ok((await measureWrite(1 << 20, (request) => (copyCount++ ? answerAtOnce : waitForAbort)(request), waitForAbort)) < 10_000);
   }));
 
+test("a large request for a quorum goes to all of its nodes at once", (context) =>
+  runInVirtualTime(context, async () => {
+    const startTimes: number[] = [];
+    const transport: Transport = async (request) => {
+      if (request.body.length > 0) await sleep((startTimes.push(Date.now()), 100));
+      return answerAtOnce(request);
+    };
+    const endpoints = ["a", "b", "c", "d"].map((host) => ({ url: `https://${host}`, publicKey: ZERO_HASH }));
+    const call = { endpoints, route: "/v1/member-read", request: new Uint8Array(200_000), neededCount: 3, parse: () => undefined };
+    await new Nodes(transport, {}).callMany(new Scope(), call);
+    assert.deepEqual(startTimes, [0, 0, 0]);
+  }));
+
 for (const deadCount of [1, 2]) {
   test(`an upload leaves ${deadCount} dead connections within its timeout although their servers answer probes`, (context) =>
     runInVirtualTime(context, async () => {

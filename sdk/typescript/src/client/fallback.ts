@@ -7,7 +7,7 @@ import { ANY_VERSION, type KeyQuery } from "../protocol/receipt.js";
 import { getHttpStatus, TOO_LARGE_STATUS } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
-import { readFromMembers } from "./member-read.js";
+import { type DownloadBudget, readFromMembers } from "./member-read.js";
 import { type Call, selectPolicy } from "./policy.js";
 import { readItems, readKeys } from "./read.js";
 import { DeletionPendingError, type Item } from "./results.js";
@@ -18,6 +18,9 @@ const PROBE_TIMEOUT_MS = 1000;
 /** A read that has lasted this long, besides its round trips, also goes to the aggregators. A provider may answer every probe and withhold or pad the value. */
 const MEMBER_HEDGE_DELAY_MS = 2000;
 const RETRY_INTERVAL_MS = 100;
+
+/** Makes one attempt of a read at the aggregators. */
+type AskMembers = (scope: Scope) => Promise<Item[]>;
 
 function isFinal(memberError: unknown): boolean {
   return memberError instanceof DeletionPendingError || getHttpStatus(memberError) === TOO_LARGE_STATUS;
@@ -45,11 +48,13 @@ export class FallbackReader {
       void this.#probeProvider();
     };
     const isAborted = () => scope.signal.aborted;
+    const budget: DownloadBudget = {};
+    const askMembers = (parent: Scope) => this.#readFromMembers(parent, queries, budget);
     let memberError: unknown;
     for (;;) {
       let providerError: unknown;
       try {
-        return await this.#readUntilOutage(call, queries, startProbe);
+        return await this.#readUntilOutage(call, queries, startProbe, askMembers);
       } catch (error) {
         // No answer of the provider is final, except that the caller splits a large read for which it names a size limit.
         const isSplit = getHttpStatus(error) === TOO_LARGE_STATUS && queries.length > MAX_READ_KEYS;
@@ -58,7 +63,7 @@ export class FallbackReader {
       }
       startProbe();
       try {
-        return await this.#readFromMembers(scope, queries);
+        return await askMembers(scope);
       } catch (error) {
         if (isFinal(error)) throw error;
         // An attempt that the deadline has ended says less than the previous one.
@@ -72,12 +77,12 @@ export class FallbackReader {
     }
   }
 
-  async #readFromMembers(scope: Scope, queries: KeyQuery[]): Promise<Item[]> {
+  async #readFromMembers(scope: Scope, queries: KeyQuery[], budget: DownloadBudget): Promise<Item[]> {
     const { network } = this.context;
     const configurations = network.listConfigurations(network.log.id);
     const failureCount = this.#failureCount;
     try {
-      return await readFromMembers(network, scope, getElement(configurations, failureCount % configurations.length), queries);
+      return await readFromMembers(network, scope, getElement(configurations, failureCount % configurations.length), queries, budget);
     } catch (error) {
       if (!isFinal(error) && !scope.signal.aborted) this.#failureCount = failureCount + 1;
       throw error;
@@ -85,12 +90,12 @@ export class FallbackReader {
   }
 
   /** Reads from the aggregators at intervals, until that succeeds or `scope` ends. */
-  async #hedgeRead(scope: Scope, queries: KeyQuery[], onItems: (items: Item[]) => void): Promise<void> {
+  async #hedgeRead(scope: Scope, askMembers: AskMembers, onItems: (items: Item[]) => void): Promise<void> {
     do await scope.sleep(this.context.network.nodes.roundTrip.extendTimeout(MEMBER_HEDGE_DELAY_MS));
-    while (!(await isFulfilled(this.#readFromMembers(scope, queries).then(onItems))));
+    while (!(await isFulfilled(askMembers(scope).then(onItems))));
   }
 
-  #readUntilOutage(call: Call, queries: KeyQuery[], startProbe: () => void): Promise<Item[]> {
+  #readUntilOutage(call: Call, queries: KeyQuery[], startProbe: () => void, askMembers: AskMembers): Promise<Item[]> {
     const availability = this.#availability;
     availability.signal.throwIfAborted();
     return call.scope.run((scope) => {
@@ -98,7 +103,7 @@ export class FallbackReader {
         for (; ; startProbe()) await scope.sleep(PROBE_DELAY_MS);
       };
       runDetached(repeatProbes());
-      const hedged = new Promise<Item[]>((resolve) => runDetached(this.#hedgeRead(scope, queries, resolve)));
+      const hedged = new Promise<Item[]>((resolve) => runDetached(this.#hedgeRead(scope, askMembers, resolve)));
       return availability.wait(Promise.race([readItems(this.exchanger, { ...call, scope }, queries), hedged]));
     });
   }

@@ -17,7 +17,7 @@ import { DeletionPendingError, type Item } from "./results.js";
 
 const ROUTE = "/v1/member-read";
 const TIMEOUT_MS = 2000;
-/** Every member that is asked sends this much. Further values come from one. */
+/** Every member that is asked sends this much. Further values come from one, in one more round trip. */
 const SHARED_VALUE_BYTES = 8192;
 /** While the records change, a read makes overlapping rounds, until the members' answers cover a common time. */
 const SAMPLE_INTERVAL_MS = 15;
@@ -25,14 +25,33 @@ const SAMPLE_COUNT = 24;
 /** A value that has to be fetched afterwards would be replaced by then. */
 const SAMPLED_VALUE_BYTES = 64 << 10;
 
+/** Lets only the first attempt of a read that downloads values postpone its timeout. Repeated attempts would do so for ever. */
+export interface DownloadBudget {
+  isSpent?: boolean;
+}
+
+interface AgreedRecord {
+  query: KeyQuery;
+  record: Write | undefined;
+  /** Whether the result includes `value`. */
+  isNeeded: boolean;
+  value: Uint8Array | undefined;
+}
+
 interface AgreedRead {
   item: Item;
   record: Write | undefined;
 }
 
 /** Makes one attempt to read from the members of `configuration`. The read has no receipt of the provider, so it is in no attestation. */
-export async function readFromMembers(network: Network, parent: Scope, configuration: LogConfiguration, keys: KeyQuery[]): Promise<Item[]> {
-  return (await readAgreed(network, parent, configuration, keys)).map(({ item }) => item);
+export async function readFromMembers(
+  network: Network,
+  parent: Scope,
+  configuration: LogConfiguration,
+  keys: KeyQuery[],
+  budget: DownloadBudget,
+): Promise<Item[]> {
+  return (await readAgreed(network, parent, configuration, keys, budget)).map(({ item }) => item);
 }
 
 /** Returns 2f + 1 responses with the same records. Members at different distances never have the same record of a frequently written key in one round. */
@@ -55,7 +74,13 @@ async function collectQuorum(network: Network, parent: Scope, cosigners: Cosigne
       await cosigners.verifyMemberRead(request, group.indexOf(member), response);
       getElement(responsesByMember, group.indexOf(member)).push(response);
     };
-    const call = { endpoints: nodes.orderEndpoints(group), route: ROUTE, request: encode(MemberReadRequest, request), parse };
+    const call = {
+      endpoints: nodes.orderEndpoints(group),
+      route: ROUTE,
+      request: encode(MemberReadRequest, request),
+      parse,
+      maxResponseBytes: 0,
+    };
     return scope.run((limited) => nodes.callMany(limited, { ...call, neededCount: quorum, isFinal: () => true, isComplete }), {
       timeoutMs: nodes.roundTrip.extendTimeout(TIMEOUT_MS),
     });
@@ -87,50 +112,77 @@ function isChanged(first: MemberReadResponse, second: MemberReadResponse): boole
   return first.claims.some(({ recordHash }, index) => recordHash !== second.claims[index]?.recordHash);
 }
 
-async function readAgreed(network: Network, parent: Scope, configuration: LogConfiguration, keys: KeyQuery[]): Promise<AgreedRead[]> {
-  const { log, nodes } = network;
+async function readAgreed(
+  network: Network,
+  parent: Scope,
+  configuration: LogConfiguration,
+  keys: KeyQuery[],
+  budget: DownloadBudget,
+): Promise<AgreedRead[]> {
+  const { log } = network;
   const cosigners = new Cosigners(network.genesis.id, log, configuration);
   const queries = clearAmbiguousVersions(log, keys);
-  const endpoints = nodes.orderEndpoints(cosigners.group);
   network.prefetchStatus();
   const agreeing = await collectQuorum(network, parent, cosigners, queries);
   await network.waitForRecentStatus(parent);
   const isInForce = log.id === network.log.id && !network.isRetired && network.findTrustedConfiguration(configuration.sequence);
   check(isInForce, "the log is retired, or its aggregators have been replaced");
 
-  const fetchValue = async ({ key, valueHash }: Write) => {
-    const parseValue = async (encoded: Uint8Array) => {
-      const { value } = getElement(decode(MemberReadResponse, encoded).records, 0);
-      check((await hashValue(value)) === valueHash, `the aggregator lacks the value of key ${JSON.stringify(key)}`);
-      return value;
+  const needsPolicies = agreeing.some(({ records }) => records.some(({ record, endorsement }) => log.needsPolicies(record, endorsement)));
+  if (needsPolicies && !keys[0]?.key.startsWith("\0")) {
+    const readPage = async (page: KeyQuery[]) =>
+      (await readAgreed(network, parent, configuration, page, budget)).map(({ record }) => record);
+    await isFulfilled(learnPolicies(log, readPage));
+  }
+  const agreed: AgreedRecord[] = [];
+  for (const [index, query] of queries.entries()) {
+    const { record, value } = await findAgreedRecord(log, agreeing, index, query.key);
+    const isNeeded = !!record && needsValue(query, record);
+    agreed.push({ query, record, isNeeded, value: isNeeded ? value : undefined });
+  }
+  await fetchValues(network, parent, cosigners, agreed, budget);
+  return agreed.map(({ query, record, value }) => ({
+    item: { ...buildItem(query, record, value, { size: 0, root: ZERO_HASH }), confirmed: true, fromAggregators: true },
+    record,
+  }));
+}
+
+/** Sets the values that `agreed` lacks. Each request asks for all of them, and starts at another member, because a faulty one may send a single value. */
+async function fetchValues(
+  { nodes }: Network,
+  scope: Scope,
+  { group, quorum }: Cosigners,
+  agreed: AgreedRecord[],
+  budget: DownloadBudget,
+): Promise<void> {
+  const endpoints = nodes.orderEndpoints(group);
+  const maxResponseBytes = budget.isSpent ? 0 : Infinity;
+  for (; ; endpoints.push(...endpoints.splice(0, 1))) {
+    if (agreed.reduce((sum, { value }) => sum + (value?.length ?? 0), 0) > MAX_VALUE_BYTES)
+      throw new StatusError(TOO_LARGE_STATUS, ROUTE, `the values exceed ${MAX_VALUE_BYTES} bytes`);
+    const missing = agreed.filter(({ isNeeded, value }) => isNeeded && !value);
+    if (missing.length === 0) return;
+    budget.isSpent = true;
+    const queries = missing.map(({ query: { key } }) => ({ key, knownVersion: 0 }));
+    const parse = async (encoded: Uint8Array) => {
+      const { records } = decode(MemberReadResponse, encoded);
+      const values = await Promise.all(
+        records.map(async ({ value }, index) => ((await hashValue(value)) === missing[index]?.record?.valueHash ? value : undefined)),
+      );
+      check(values.some(Boolean), `the aggregator lacks the value of key ${JSON.stringify(queries[0]?.key)}`);
+      return values;
     };
-    const single = encode(MemberReadRequest, { nonce: ZERO_HASH, queries: [{ key, knownVersion: 0 }], maxValueBytes: MAX_VALUE_BYTES });
+    const request = encode(MemberReadRequest, { nonce: ZERO_HASH, queries, maxValueBytes: MAX_VALUE_BYTES });
     const plan = {
       endpoints,
       route: ROUTE,
-      request: single,
-      parse: parseValue,
+      request,
+      parse,
+      maxResponseBytes,
       isFinal: () => true,
-      witnessCount: endpoints.length - cosigners.quorum + 1,
+      witnessCount: group.length - quorum + 1,
     };
-    return getElement(await nodes.callMany(parent, plan), 0);
-  };
-  const needsPolicies = agreeing.some(({ records }) => records.some(({ record, endorsement }) => log.needsPolicies(record, endorsement)));
-  if (needsPolicies && !keys[0]?.key.startsWith("\0")) {
-    const readPage = async (page: KeyQuery[]) => (await readAgreed(network, parent, configuration, page)).map(({ record }) => record);
-    await isFulfilled(learnPolicies(log, readPage));
+    const values = await nodes.callAny(scope, plan);
+    for (const [index, entry] of missing.entries()) entry.value = values[index];
   }
-  const items: AgreedRead[] = [];
-  let valueByteCount = 0;
-  for (const [index, query] of queries.entries()) {
-    const { record, value: sentValue } = await findAgreedRecord(log, agreeing, index, query.key);
-    const value = record && needsValue(query, record) ? (sentValue ?? (await fetchValue(record))) : undefined;
-    valueByteCount += value?.length ?? 0;
-    if (valueByteCount > MAX_VALUE_BYTES) throw new StatusError(TOO_LARGE_STATUS, ROUTE, `the values exceed ${MAX_VALUE_BYTES} bytes`);
-    items.push({
-      item: { ...buildItem(query, record, value, { size: 0, root: ZERO_HASH }), confirmed: true, fromAggregators: true },
-      record,
-    });
-  }
-  return items;
 }

@@ -304,10 +304,10 @@ export class Nodes {
       return result;
     };
     const uploading = new Set<Endpoint>();
-    // A copy would halve the rate of a slow uplink, so it waits while the node of a running upload answers other requests.
+    // A copy would halve the rate of a slow uplink, so it waits while the node of a running upload answers other requests. One for a quorum is no copy.
     const attemptUpload: typeof attempt = async (scope, endpoint, onProgress) => {
       let trialAt = performance.now() + TRIAL_DELAY_MS;
-      for (const other of uploading) {
+      for (const other of uploading.size < missingCount ? [] : uploading) {
         const isPlausible = () => uploading.has(other) && performance.now() < calledAt + this.#uploadByteCount * MAX_DOWNLOAD_MS_PER_BYTE;
         while (isPlausible() && (await this.#probeNode(scope, other))) {
           if (performance.now() >= trialAt) {
