@@ -88,8 +88,8 @@ func (o *observer) checkVerdict(verdict observedVerdict) {
 			w.failf(Detection, "epoch %d is consistent on an invalid log of size %d", epoch, verdict.Audited.Size)
 		}
 		// A branch without the final registration can never become final.
-		if w.supersededSize > 0 && len(verdict.block.state.(*contract.State).Logs) > 1 && verdict.Audited.Size > w.supersededSize {
-			w.failf(Detection, "epoch %d is consistent at size %d, although the log had a final successor at size %d", epoch, verdict.Audited.Size, w.supersededSize)
+		if w.supersededSize != nil && len(verdict.block.state.(*contract.State).Logs) > 1 && verdict.Audited.Size > *w.supersededSize {
+			w.failf(Detection, "epoch %d is consistent at size %d, although the log had a final successor at size %d", epoch, verdict.Audited.Size, *w.supersededSize)
 		}
 		o.consistentVerdicts = append(o.consistentVerdicts, verdict)
 		for _, c := range w.attestations {

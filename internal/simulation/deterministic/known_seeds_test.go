@@ -15,6 +15,7 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"conviction lacks the key":             9109410,
 		"honest provider's commitment missing": 9115285,
 		"epoch has no verdict":                 9119489,
+		"successor of an empty log":            13002151,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {

@@ -139,7 +139,7 @@ func (o *observer) extendFinalChain(block *observedBlock) {
 	for _, data := range block.records {
 		switch record := decodeRecord(data); {
 		case record.Log != w.identity.ID:
-			w.supersededSize = cmp.Or(w.supersededSize, w.main.getSize())
+			w.supersededSize = cmp.Or(w.supersededSize, new(w.main.getSize()))
 		case record.Verdict != nil:
 			if verdict := record.Verdict; verdict.Epoch != uint64(len(o.finalVerdicts)) {
 				w.failf(Finality, "the final verdict after %d others is for epoch %d", len(o.finalVerdicts), verdict.Epoch)

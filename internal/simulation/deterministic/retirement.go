@@ -30,7 +30,7 @@ func addRetirement(w *world) *retirement {
 func (r *retirement) start() { r.isCollecting = false }
 
 func (r *retirement) tick() {
-	if r.successor == nil && r.world.supersededSize > 0 {
+	if r.successor == nil && r.world.supersededSize != nil {
 		r.successor = startSuccessor(r.world)
 	}
 	switch w := r.world; {
@@ -39,7 +39,7 @@ func (r *retirement) tick() {
 		r.collectLastHeads()
 	case w.getSlot() >= r.postingSlot && !w.observer.getFinal().getLog().Retired:
 		w.submitTransactions(r.process, [][]byte{r.sealed})
-	case w.getSlot() >= r.postingSlot && w.supersededSize == 0:
+	case w.getSlot() >= r.postingSlot && w.supersededSize == nil:
 		r.registerSuccessor()
 	}
 }

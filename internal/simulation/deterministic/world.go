@@ -107,8 +107,8 @@ type world struct {
 	serverSources []logSource
 	// retirement is nil unless the owner retires the log.
 	retirement *retirement
-	// supersededSize is the size of the main log when the registration of its successor became final, or 0.
-	supersededSize uint64
+	// supersededSize is the size of the main log when the registration of its successor became final, or nil before that. The log may have been empty.
+	supersededSize *uint64
 	history
 	stagingChecks
 	memberReads memberReads
