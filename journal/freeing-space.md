@@ -37,3 +37,7 @@ A start writes a manifest and a new file of each log. Opening read-only would se
 ## Not solved
 
 If the oldest file has more current bytes than half of the free space, pruning waits for the operator. With only the ballast free, that is 16 MiB of a 64 MiB file. Validators have no reserve.
+
+## Measured
+
+`BenchmarkApply` with 300 unpaced batches of 2,000 writes, on 4 shared cores, alternately three times each: 126,000 to 146,000 writes a second before, and 140,000 to 150,000 after, with 19 to 22 µs of CPU for each write in both. The reproduction's free space now falls from 149 to 129 MiB.
