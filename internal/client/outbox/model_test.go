@@ -566,6 +566,13 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 			m.supersededWithoutPruningErr = fmt.Errorf("seed %d: version %d is superseded, but entries are pruned only up to version %d", m.seed, status.Write.Version, prunedVersion)
 		}
 		firstPossibleVersion := min(status.Write.Version, cmp.Or(reported.lowestRestoredVersion, status.Write.Version))
+		if m.hasForcing { // A deletion moves up to the limit of its copy, also while a chained signature below that is undecided.
+			for _, sent := range m.received {
+				if sent.OperationID == reported.OperationID && !sent.Predecessor.IsZero() {
+					firstPossibleVersion = min(firstPossibleVersion, sent.Version)
+				}
+			}
+		}
 		if reported.lowestRestoredVersion > 0 && status.IsUnconditional && status.Write.Binding.Nonce != m.getLog().Binding.Nonce {
 			firstPossibleVersion = min(firstPossibleVersion, status.KnownVersion+1) // In a successor, a sent write can move down too.
 		}
