@@ -77,13 +77,13 @@ It found these bugs in the first version:
 | --- | --- |
 | 76, 39751 | The copy of an unregistered signer stayed pending, and blocked the registered key |
 | 132 | A pruned copy left its deletion `withdrawn` for ever |
-| 384 | A limited copy without O was never given up if the holder of its version was pruned |
+| 384, 1012761 | A limited copy without O was never given up if the holder of its version was pruned, or if a later copy kept its limit from rising |
 | 484, 43454 | A restored store failed a put that its original had moved above a copy |
 | 2094 | An earlier put that was in flight could get a conflict while it could still apply |
 | 21037 | An earlier copy applied after a later conditional deletion |
 | 26458 | A put failed because of its own client's copy |
 
-The model's checks were relaxed four times, each for a state that is true: `superseded` after another client's write, a later deletion or a rotation; `failed` for an unregistered signer; `withdrawn` for a write before a copy; and a later write that follows a running deletion over another client's write.
+The model's checks were relaxed for these states, each of which is true: `superseded` after another client's write, a later deletion, a rotation or the pruning of a chained version; `failed` for an unregistered signer; `withdrawn` for a write before a copy; and a later write that follows a running deletion over another client's write.
 
 `TestForcedCopyMutantsAreCaught` removes 25 parts of the rules in turn. The scenarios in `forced_test.go` catch all 25, and 2,000 seeds of the model alone catch 18. The deterministic simulator forces its deletions with this core against the real members and servers, but with one call that never ends. Restarts and migrations of the client are only in the model and the scenarios.
 

@@ -341,7 +341,12 @@ func (o *Outbox) examineCopy(own *write, found *inspection) {
 		o.HasFormat2() && forced.Binding.Nonce != o.config.Log.Binding.Nonce:
 		o.clearCopy(own)
 	case own.hasUnlimitedCopy() || version < forced.MaxChainStart:
-	case own.IsStopped || (own.IsForcedOnly && !own.canRetry() && version > own.KnownVersion):
+	case own.IsStopped || (own.IsForcedOnly && !o.mayRaiseLimit(own, version)):
 		o.abandonCopy(own, newConflictError(forced.Key, version))
 	}
+}
+
+// mayRaiseLimit reports whether own can still get a copy above version. Without its signing key, it waits only while it blocks no call.
+func (o *Outbox) mayRaiseLimit(own *write, version uint64) bool {
+	return own.canRetry() || (version <= own.KnownVersion && !own.PrecedesForcedCopy && (o.canSign(own) || len(o.queues[own.Write.Key].waiting) == 0))
 }

@@ -41,7 +41,7 @@ func TestForcingOutboxMatchesItsModel(t *testing.T) {
 
 // Each of these seeds has found a bug.
 func TestForcingRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{26458, 39751, 43454} {
+	for _, seed := range []uint64{26458, 39751, 43454, 1012761} {
 		checkForcingSeed(t, seed)
 	}
 }

@@ -89,6 +89,8 @@ func checkPipelinedSeed(t *testing.T, seed uint64) int {
 
 func TestOldReadRestoresNoLowerVersion(t *testing.T) { checkModelSeed(t, 39991, false) }
 
+func TestSuccessorLogHidesNoGapBelowAConditionalWrite(t *testing.T) { checkModelSeed(t, 37951, false) }
+
 func TestRestartMayLoseTheResultOfASavedWrite(t *testing.T) { checkPipelinedSeed(t, 163776) }
 
 func TestPipelinedWriteEndsOnlyWithACause(t *testing.T) {

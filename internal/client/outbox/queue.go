@@ -106,6 +106,9 @@ func (q *keyQueue) getBaseVersion() uint64 {
 
 // inferKnownVersion returns the KnownVersion that the version of next and the pending writes before it imply.
 func (q *keyQueue) inferKnownVersion(next *write) uint64 {
+	if next.HasGap {
+		return next.KnownVersion
+	}
 	if index, _ := slices.BinarySearchFunc(q.pending, next, compareSequences); index > 0 && q.pending[index-1].Write.Version+1 == next.Write.Version {
 		return q.pending[index-1].KnownVersion
 	}

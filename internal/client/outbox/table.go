@@ -49,7 +49,7 @@ func (e Load) apply(o *Outbox) {
 		if loaded.Record, loaded.storedState, loaded.isLoaded = record, record.State, true; record.State == Receipted {
 			receiptedVersions[queue.key] = max(receiptedVersions[queue.key], record.Write.Version)
 		}
-		if o.insertWrite(loaded); loaded.isActive() && !loaded.HasGap {
+		if o.insertWrite(loaded); loaded.isActive() {
 			// The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
 			loaded.KnownVersion = max(loaded.KnownVersion, queue.inferKnownVersion(loaded))
 			loaded.ChainedVersions.removeUpTo(loaded.KnownVersion)

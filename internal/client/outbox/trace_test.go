@@ -246,6 +246,8 @@ var tracedTests = []func(*testing.T){
 	TestWritesBeyondTheRequestLimitShareOne,
 	TestWriteBehindAFailedCallStaysUnsent,
 	TestBacklogOfEndedCallsDrainsInChains,
+	TestForcingRegressionSeeds,
+	TestSuccessorLogHidesNoGapBelowAConditionalWrite,
 	TestConditionalWriteIsNotSentAboveAGapAfterARestart,
 	TestConditionalWriteOutlivesThePendingWriteThatItExpected,
 	TestCallThatEndsAfterItsWriteIsSavedSucceeds,
