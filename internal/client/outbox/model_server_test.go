@@ -42,7 +42,7 @@ func (s *modelServer) appendWrite(write protocol.Write) {
 
 // applyWrite appends write if it is valid, and checks the rules of order.
 func (m *model) applyWrite(write protocol.Write) {
-	if write.Binding.Nonce != m.getLog().Binding.Nonce || write.RegistrationVersion != m.getVersion(registrationKey) {
+	if write.Binding.Nonce != m.getLog().Binding.Nonce || write.RegistrationVersion != m.getVersion(registrationKey) || write.Signer != m.publisherKey {
 		return
 	}
 	if write.SetReplacedVersion(m.getVersion(write.Key)); write.IsForced && !m.isCopyValid(&write, m.getRecord(write.Key)) {
