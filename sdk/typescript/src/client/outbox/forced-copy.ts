@@ -279,6 +279,12 @@ export function examineCopy(outbox: Outbox, own: OwnWrite, found: Inspection): v
     if (!own.isStopped) stopWrite(outbox, own, new TallyrodError("unauthorized", message));
   } else if (isUnregistered || found.registrationVersion > registrationVersion || isOfEarlierLog(outbox, copy)) clearCopy(outbox, own);
   else if (found.version < (copy.maxChainStart ?? Infinity)) return;
-  else if (own.isStopped || (own.isForcedOnly && !canRetry(own) && found.version > own.knownVersion))
+  else if (own.isStopped || (own.isForcedOnly && !mayRaiseLimit(outbox, own, found.version)))
     abandonCopy(outbox, own, createConflictError({ key: copy.key, version: found.version }));
+}
+
+/** Reports whether `own` can still get a copy above `version`. Without its signing key, it waits only while it blocks no call. */
+function mayRaiseLimit(outbox: Outbox, own: OwnWrite, version: number): boolean {
+  const blocksCall = !canSign(outbox, own) && !!outbox.queues.get(own.write.key)?.waitingTasks.length;
+  return canRetry(own) || (version <= own.knownVersion && !own.precedesForcedCopy && !blocksCall);
 }

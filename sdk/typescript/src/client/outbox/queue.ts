@@ -102,6 +102,7 @@ export function getBaseVersion(queue: KeyQueue): number {
 
 /** Returns the `knownVersion` that the version of `next` and the pending writes before it imply. */
 export function inferKnownVersion(queue: KeyQueue, next: OwnWrite): number {
+  if (next.hasGap) return next.knownVersion;
   const previous = queue.pendingWrites.findLast(({ sequence }) => sequence < next.sequence);
   return previous?.write.version === next.write.version - 1 ? previous.knownVersion : next.write.version - 1;
 }

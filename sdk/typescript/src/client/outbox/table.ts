@@ -37,7 +37,7 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
     // The store lacks the known version of a write of an earlier release, and its rise after an earlier write's receipt.
-    if (isActive(loaded) && !loaded.hasGap) {
+    if (isActive(loaded)) {
       loaded.knownVersion = Math.max(loaded.knownVersion, inferKnownVersion(queue, loaded));
       loaded.chainedVersions = removeVersions(loaded.chainedVersions, loaded.knownVersion);
     }
