@@ -14,3 +14,11 @@ Found by an independent, model-run review. The owner answers a theft with `publi
 The cost is that the command changes nothing if neither the provider nor the aggregators answer that read. A revocation without `--delete-records` still needs none.
 
 Test: `TestRevocationAfterARotationNeedsTheSignerAndKeepsTheNewKey`.
+
+## Two bugs of that fix
+
+An independent, model-run test of the fix found both.
+
+**It deleted confirmed writes of the new key,** 128 to 256 of 4,000 in 3 of 7 runs without a fault. The command checked the signer in a read and then deleted unconditionally, which had been safe only because it revoked every key first. Each deletion now expects the version that was read, and a conflict leads to another read. That needs [forced conditional deletions](forced-deletions-in-the-outbox.md), or a provider could refuse them all. Test: `TestRecordDeletionKeepsAWriteOfTheNewKeyAfterItsRead`.
+
+**A rerun failed** once the records were deleted, because a key without records looked misspelled. The command now finds it in the registration's history.

@@ -131,9 +131,9 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 	return err
 }
 
-// isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload.
+// isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload. After a conflict, the next read decides.
 func isRetryableDeletionError(err error) bool {
-	return (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrDeletionPending)) &&
+	return (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrDeletionPending)) &&
 		!errors.Is(err, client.ErrViolation) && !errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrUnauthorized)
 }
 
@@ -179,6 +179,8 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
 		case item.Confirmed && item.Found && !d.signer.IsZero() && item.Signer != d.signer:
+		case !d.signer.IsZero(): // Another key may write meanwhile.
+			deletions = append(deletions, client.Mutation{Key: key, Delete: true, Conditional: true, ExpectedVersion: item.Version})
 		default:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true})
 		}
@@ -195,7 +197,7 @@ func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, del
 	results := c.WriteBatch(ctx, deletions)
 	for index := range results {
 		// The outbox resends such a write. A second deletion would only wait behind it.
-		if result := &results[index]; result.State != "" && isRetryableDeletionError(result.Err) {
+		if result := &results[index]; result.State != "" && result.State != client.WriteFailed && isRetryableDeletionError(result.Err) {
 			if status, err := c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted); err == nil {
 				*result = client.WriteResult{WriteStatus: status}
 				d.reportProgress()

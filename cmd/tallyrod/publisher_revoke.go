@@ -151,7 +151,7 @@ func (d *recordDeletion) selectSignedRecords(registration *protocol.Write, recor
 		switch {
 		case isRegistered && !isDryRun:
 			return nil, fmt.Errorf("no record was deleted, because key %s is registered again", d.signer)
-		case len(signed) == 0 && !isRegistered && !registration.Tombstone: // A misspelled key must not look like a revocation.
+		case len(signed) == 0 && !isRegistered && !registration.Tombstone && !d.wasSignerRegistered(): // A misspelled key must not look like a revocation.
 			return nil, fmt.Errorf("nothing was changed: key %s is not the key of publisher %q, and has signed none of its current records%s", d.signer, d.name, describeSigners(records))
 		case len(signed) == 0:
 			printProgress(d.command, "key %s has signed no current record of publisher %q", d.signer, d.name)
@@ -170,6 +170,19 @@ func (d *recordDeletion) selectSignedRecords(registration *protocol.Write, recor
 		return nil, d.describeSignerChoice(errSignerRequired, records)
 	}
 	return records, nil
+}
+
+// wasSignerRegistered reports whether the retained history of the registration has --signer.
+func (d *recordDeletion) wasSignerRegistered() bool {
+	errFound := errors.New("found")
+	return errors.Is(d.flags.runSession(d.command, func(ctx context.Context, c *client.Client) error {
+		return c.VisitHistory(ctx, protocol.RegistrationPrefix+d.name, func(write client.LoggedWrite) error {
+			if write.ValueHash == protocol.HashBytes(d.signer[:]) {
+				return errFound
+			}
+			return nil
+		})
+	}), errFound)
 }
 
 // findRevokedKeyHash returns the value hash of the last registration before revocation. It needs the log's entries only if no record names that version.

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -126,6 +127,7 @@ func TestRevocationAfterARotationNeedsTheSignerAndKeepsTheNewKey(t *testing.T) {
 	_, message = c.runWithCode(exitFailure, "", revoke+" --signer "+protocol.GenerateKey().Public().String())
 	c.expectContains(message, "nothing was changed")
 	c.expectContains(c.runCommand(revoke+" --signer "+stolenKey), "1 keys deleted")
+	c.expectContains(c.runCommand(revoke+" --signer "+stolenKey), "0 keys deleted")
 	c.runWithCode(0, "genuine", "put demo/later --key-file new.key --wait saved")
 	if keys := c.runCommand("list demo/"); keys != "demo/genuine\ndemo/later\n" {
 		t.Errorf("the remaining keys are %q", keys)
@@ -135,8 +137,8 @@ func TestRevocationAfterARotationNeedsTheSignerAndKeepsTheNewKey(t *testing.T) {
 	c.expectContains(c.runCommand(revoke), "2 keys deleted")
 }
 
-// startRefusingProxies changes owner.yaml to use proxies that refuse each read of key with status 503.
-func (d *testDirectory) startRefusingProxies(nodes []nodeSummary, key string) {
+// startOwnerProxies changes owner.yaml to use proxies before the servers, which answer 503 if intercept returns true.
+func (d *testDirectory) startOwnerProxies(nodes []nodeSummary, intercept func(route string, body []byte) (isRefused bool)) {
 	overrides := map[string]string{}
 	for _, node := range nodes {
 		if node.Role != deployment.RoleServer {
@@ -148,7 +150,7 @@ func (d *testDirectory) startRefusingProxies(nodes []nodeSummary, key string) {
 		forward.ErrorLog = log.New(io.Discard, "", 0)
 		proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 			body, err := io.ReadAll(request.Body)
-			if strings.HasSuffix(request.URL.Path, "read") && bytes.Contains(body, []byte(key)) {
+			if intercept(request.URL.Path, body) {
 				http.Error(response, "refused", http.StatusServiceUnavailable)
 			} else if request.Body = io.NopCloser(bytes.NewReader(body)); err == nil {
 				forward.ServeHTTP(response, request)
@@ -170,7 +172,9 @@ func TestRecordsAreDeletedAlthoughTheProviderRefusesARead(t *testing.T) {
 			_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
 			d.runWithCode(0, "forged", "put demo/key")
 			d.runCommand("publisher revoke demo --config owner.yaml")
-			d.startRefusingProxies(nodes, refusedKey)
+			d.startOwnerProxies(nodes, func(route string, body []byte) bool {
+				return strings.HasSuffix(route, "read") && bytes.Contains(body, []byte(refusedKey))
+			})
 			d.startProcess("publisher revoke demo --config owner.yaml --delete-records")
 			reader := (&ownerCluster{testDirectory: d}).openClient("client.yaml", client.Options{})
 			testutil.WaitUntil(t, commandTimeout, "the record is deleted", func() bool {
@@ -199,4 +203,29 @@ func TestRevocationIsNotRepeatedAfterAMigrationFromSilentServers(t *testing.T) {
 	revocation := c.readItem(reader, protocol.RegistrationPrefix+"demo")
 	c.expectContains(c.runCommand(revoke), "1 keys deleted")
 	c.expectItem(reader, revocation.Key, revocation.Version, "")
+}
+
+func TestRecordDeletionKeepsAWriteOfTheNewKeyAfterItsRead(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+	c := &ownerCluster{testDirectory: d}
+	d.runWithCode(0, "forged", "put demo/key")
+	stolenKey := c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key").Signer.String()
+	d.runCommand("publisher rotate demo --config owner.yaml " + d.runCommand("keygen new.key"))
+	d.expectNoError(deployment.CreateFile(d.getPath("new.yaml"), deployment.NewClientConfig("new.key")))
+	publisher := c.openClient("new.yaml", client.Options{Confirmation: client.ConfirmationRequire})
+	var put client.WriteStatus
+	putGenuine := sync.OnceValue(func() (err error) {
+		put, err = publisher.Put(t.Context(), "demo/key", []byte("genuine"))
+		return err
+	})
+	d.startOwnerProxies(nodes, func(route string, _ []byte) (isRefused bool) {
+		return strings.HasSuffix(route, "write") && putGenuine() != nil
+	})
+	d.runCommand("publisher revoke demo --config owner.yaml --state-directory owner-state --delete-records --signer " + stolenKey)
+	// On a slow machine, the forced copy precedes the put, which then stays too.
+	d.expectNoError(putGenuine())
+	c.expectItem(publisher, "demo/key", put.Version, "genuine")
 }

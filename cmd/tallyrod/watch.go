@@ -31,6 +31,8 @@ const (
 type watchCursorFile struct {
 	FormatVersion uint64              `json:"format_version"`
 	Cursor        client.ChangeCursor `json:"cursor"`
+	// Prefix is nil in a file of the fourth release.
+	Prefix *string `json:"prefix,omitempty"`
 }
 
 type watcher struct {
@@ -87,20 +89,43 @@ func (w *watcher) loadCursor(directory, webhookURL string) error {
 		w.cursorPath = formatPath("webhook")
 		// The fourth release named the file by the URL.
 		if _, err := os.Stat(w.cursorPath); errors.Is(err, fs.ErrNotExist) {
-			if err := os.Rename(formatPath(webhookURL), w.cursorPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err = os.Rename(formatPath(webhookURL), w.cursorPath); errors.Is(err, fs.ErrNotExist) {
+				err = w.checkUnclaimedCursors(formatPath(""))
+			}
+			if err != nil {
 				return err
 			}
 		}
 	}
-	var stored watchCursorFile
-	content, err := os.ReadFile(w.cursorPath)
+	stored, err := readCursorFile(w.cursorPath)
+	if w.cursor = stored.Cursor; errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// checkUnclaimedCursors fails if a cursor of the fourth release, other than the one at plainPath, may be this webhook's under an earlier URL.
+func (w *watcher) checkUnclaimedCursors(plainPath string) error {
+	directory := filepath.Dir(w.cursorPath)
+	names, err := fs.Glob(os.DirFS(directory), "watch-*.json")
+	for _, name := range names {
+		path := filepath.Join(directory, name)
+		if stored, err := readCursorFile(path); err == nil && stored.Prefix == nil && path != plainPath {
+			return fmt.Errorf("%s may be this webhook's cursor under an earlier URL; rename it to %s to resume from it, or move it away to watch from now on", path, filepath.Base(w.cursorPath))
+		}
+	}
+	return err
+}
+
+func readCursorFile(path string) (stored watchCursorFile, err error) {
+	content, err := os.ReadFile(path)
 	if err == nil {
 		err = protocol.DecodeVersionedJSON(content, &stored)
 	}
-	if w.cursor = stored.Cursor; err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("cursor %s: %w", w.cursorPath, err)
+	if err != nil {
+		return stored, fmt.Errorf("cursor %s: %w", path, err)
 	}
-	return nil
+	return stored, nil
 }
 
 func (w *watcher) followChanges(ctx context.Context, c *client.Client) error {
@@ -139,7 +164,7 @@ func (w *watcher) reportChanges(ctx context.Context, changes []client.LoggedWrit
 			return err
 		}
 	}
-	content, err := json.Marshal(watchCursorFile{protocol.FormatVersion, next})
+	content, err := json.Marshal(watchCursorFile{protocol.FormatVersion, next, &w.prefix})
 	if err == nil {
 		err = durable.ReplaceFile(w.cursorPath, append(content, '\n'), 0o644)
 	}

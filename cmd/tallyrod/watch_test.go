@@ -35,6 +35,9 @@ func TestWatchKeepsTheCursorThatTheFourthReleaseNamedByItsURL(t *testing.T) {
 	d := newTestDirectory(t)
 	const hookURL = "http://127.0.0.1/hook"
 	d.saveFile("watch-"+protocol.HashBytes([]byte("demo/\x00" + hookURL)).String()[:16]+".json", `{"format_version": 1, "cursor": {"size": 8}}`)
+	if err := (&watcher{prefix: "demo/"}).loadCursor(d.path, hookURL+"?token=1"); err == nil || !strings.Contains(err.Error(), "under an earlier URL") {
+		t.Errorf("a first run with another URL has error %v; expected one that names the unclaimed cursor", err)
+	}
 	for _, webhookURL := range []string{hookURL, hookURL + "?token=2"} {
 		w := &watcher{prefix: "demo/"}
 		if d.expectNoError(w.loadCursor(d.path, webhookURL)); w.cursor.Size != 8 {
