@@ -9,7 +9,7 @@ import (
 )
 
 // checkCoverage counts a key's successful operations, and checks the part of G5
-// that says that one attestation is enough: each has one, unless its session was abandoned.
+// that says that one attestation is enough: each has a number, and an attestation unless its session was abandoned.
 func (c *checker) checkCoverage(totals *keyTotals, key history.KeyHistory) {
 	isRequired := c.requiresAttestations()
 	for index := range key.Operations {
@@ -21,7 +21,11 @@ func (c *checker) checkCoverage(totals *keyTotals, key history.KeyHistory) {
 			continue
 		}
 		totals.operationCount++
-		if attestation, isAbandoned := c.coverage.Find(operation); isRequired && attestation == nil && !isAbandoned {
+		switch attestation, isAbandoned := c.coverage.Find(operation); {
+		case !isRequired:
+		case operation.Number == 0:
+			totals.g5.addf("key %q: %s has no operation number", key.Key, describeRow(operation))
+		case attestation == nil && !isAbandoned:
 			totals.g5.addf("key %q: %s is in no attestation", key.Key, describeRow(operation))
 		}
 	}

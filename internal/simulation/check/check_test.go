@@ -196,10 +196,69 @@ func TestLinearizabilityCheck(t *testing.T) {
 	})
 }
 
+// moveSecondWrite makes the second write time out with version 1, which the first one holds, and apply later with version 2.
+func (f *fixture) moveSecondWrite() {
+	f.secondWrite.Version, f.secondWrite.Outcome, f.secondWrite.Number = 1, history.OutcomeUnknown, 0
+	f.secondWrite.OperationID, f.secondSaved.OperationID = protocol.OperationID{2}, protocol.OperationID{2}
+}
+
+func TestWriteThatGetsAnotherVersionAfterItsCall(t *testing.T) {
+	const unwritten = "no client wrote"
+	cases := []checkCase{
+		{"saved with the next version", "", "", func(*fixture) {}},
+		{"above a forced deletion", "", "", func(f *fixture) {
+			deletion := newOperation(publisher, 0, 0, 1500*time.Millisecond)
+			deletion.Outcome, deletion.ValueHash = history.OutcomeUnknown, nil
+			f.add(&deletion)
+			f.secondSaved.Version, f.read.Version, f.endRead.Version = 400_001, 400_001, 400_001
+		}},
+		{"above a skip without a deletion", "linearizability G2", "implies version 400000", func(f *fixture) {
+			f.secondSaved.Version, f.read.Version, f.endRead.Version = 400_001, 400_001, 400_001
+		}},
+		{"deletion", "", "", func(f *fixture) {
+			f.secondWrite.ValueHash, f.secondSaved.ValueHash, f.read.ValueHash, f.endRead.ValueHash = nil, nil, nil, nil
+		}},
+		{"earlier status that is recorded later", "", "", func(f *fixture) {
+			withdrawn := f.secondSaved
+			withdrawn.State, withdrawn.Version, withdrawn.Observed = client.WriteWithdrawn, 1, 2*second
+			f.add(&withdrawn)
+		}},
+		{"status of another operation", "linearizability G2", unwritten, func(f *fixture) { f.secondSaved.OperationID[0]++ }},
+		{"status of another client", "linearizability G2", unwritten, func(f *fixture) { f.secondSaved.Client = victim }},
+		{"status with another value", "linearizability G2", unwritten, func(f *fixture) { f.secondSaved.ValueHash = newValueHash(9) }},
+		{"call that proved a conflict", "linearizability G2", unwritten, func(f *fixture) { f.secondWrite.Outcome = history.OutcomeConflict }},
+		{"read before the call", "linearizability", "started after the end of", func(f *fixture) { f.read.Invoked, f.read.Returned = 1500*time.Millisecond, 1600*time.Millisecond }},
+		{"applied with both versions", "linearizability G2", unwritten, func(f *fixture) {
+			f.secondWrite.Version, f.secondSaved.Version, f.endRead.Version = 2, 3, 3
+		}},
+		{"saved and then lost", "G1", "was saved, but the final read", func(f *fixture) {
+			f.remove(&f.read, &f.readAttestation)
+			f.endRead.Version, f.endRead.ValueHash = 1, newValueHash(1)
+		}},
+		{"pending after the drain", "G1", "still pending", func(f *fixture) { f.secondSaved.State = client.WritePending }},
+		{"pending on a convicted log", "", "", func(f *fixture) {
+			f.secondSaved.State = client.WritePending
+			f.serveStaleRead(0)
+			f.setOutcome(0, epochCount, protocol.Convicted)
+		}},
+	}
+	for index, test := range cases {
+		cases[index].edit = func(f *fixture) { f.moveSecondWrite(); test.edit(f) }
+	}
+	runCheckCases(t, cases)
+}
+
 func TestSavedWritesCheck(t *testing.T) {
+	newEarlyReadBack := func() *history.Operation {
+		read := newOperation(readBack, 1, 1, 1500*time.Millisecond)
+		read.Phase, read.Clock = history.PhaseReadBack, 1
+		return &read
+	}
 	runCheckCases(t, []checkCase{
 		{"saved write is lost", "linearizability G1", "was saved, but the final read", func(f *fixture) { f.endRead.Version, f.endRead.ValueHash = 1, newValueHash(1) }},
 		{"saved write has another value", "linearizability G1", "was saved, but the final read", func(f *fixture) { f.endRead.ValueHash = newValueHash(9) }},
+		{"another shard reads back before the write", "", "", func(f *fixture) { f.add(newEarlyReadBack()) }},
+		{"only read-back precedes the write", "G1", "could not be read back", func(f *fixture) { f.add(newEarlyReadBack()); f.remove(&f.endRead) }},
 		{"no read-back", "G1", "could not be read back", func(f *fixture) { f.remove(&f.endRead) }},
 		{"silently dropped", "G1", "neither saved nor dropped", func(f *fixture) { f.remove(&f.secondSaved) }},
 		{"late receipt that is never saved", "G1", "neither saved nor dropped", func(f *fixture) {
@@ -227,6 +286,11 @@ func TestDetectionCheck(t *testing.T) {
 		{"convicted in time", "", "", func(f *fixture) { f.serveStaleRead(0); f.setOutcome(0, epochCount, protocol.Convicted) }},
 		{"unverified in time", "", "", func(f *fixture) { f.serveStaleRead(0); f.setOutcome(0, epochCount, protocol.Unverified) }},
 		{"missed cheat", "G2", "epoch 0 is consistent", func(f *fixture) { f.serveStaleRead(0) }},
+		{"missed cheat on an operation without a number", "G2", "epoch 0 is consistent", func(f *fixture) {
+			f.remove(&f.run)
+			f.read.Number, f.read.Version, f.read.ValueHash = 0, 1, newValueHash(1)
+			f.add(&history.Cheat{Kind: scenario.CheatStaleRead, Victims: []history.ClientID{reader}})
+		}},
 		{"consistent after unverified", "G2", "epoch 2 is consistent", func(f *fixture) { f.serveStaleRead(0); f.setOutcome(0, 2, protocol.Unverified) }},
 		{"late verdict", "G2", "the limit is 1m0s", (*fixture).convictLate},
 		{"late verdict after an outage", "", "", func(f *fixture) {
@@ -317,6 +381,8 @@ func TestAttestationsCheck(t *testing.T) {
 	}
 	runCheckCases(t, []checkCase{
 		{"operation without an attestation", "G5", "is in no attestation", func(f *fixture) { f.remove(&f.readAttestation) }},
+		{"operation without a number", "G5", "has no operation number", func(f *fixture) { f.secondWrite.Number = 0 }},
+		{"operation without a number in an abandoned session", "G5", "has no operation number", func(f *fixture) { f.endRead.Number = 0 }},
 		{"attestation without an operation", "G5", "without an operation", func(f *fixture) { f.add(new(newAttestation(reader, 0, 2, 0))) }},
 		{"views that need a second attestation", "", "", func(f *fixture) {
 			f.readAttestation.ViewCount = protocol.MaxViews

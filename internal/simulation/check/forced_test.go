@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
@@ -49,4 +52,26 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 			t.Errorf("%s: linearizable is %t", name, isLinearizable)
 		}
 	}
+}
+
+func TestDroppedDeletionOfAVictimAppliesOnceAsAForcedCopy(t *testing.T) {
+	// The victim gets a receipt for version 3 on a branch, and the read-back finds the forced copy.
+	dropDeletion := func(f *fixture) {
+		deletion := newOperation(victim, 1, 3, 2500*time.Millisecond)
+		deletion.IsWrite, deletion.ValueHash = true, nil
+		f.add(&deletion, new(newAttestation(victim, 0, 1, 1)), &history.Cheat{Kind: scenario.CheatDropWrite, Victims: []history.ClientID{victim}},
+			&history.WriteStatus{Key: deletion.Key, Version: 3, State: client.WriteDropped, Client: victim})
+		f.setOutcome(0, epochCount, protocol.Convicted)
+		f.endRead.Version, f.endRead.ValueHash = 400_000, nil
+	}
+	addRead := func(f *fixture, version uint32) {
+		read := newOperation(reader, 2, version, 5*second)
+		read.ValueHash, f.readAttestation.OperationCount = nil, 2
+		f.add(&read)
+	}
+	runCheckCases(t, []checkCase{
+		{"one copy", "", "", dropDeletion},
+		{"two copies", "linearizability", "no client wrote", func(f *fixture) { dropDeletion(f); addRead(f, 200_000) }},
+		{"copy of a deletion that has applied", "linearizability", "no client wrote", func(f *fixture) { dropDeletion(f); addRead(f, 3) }},
+	})
 }

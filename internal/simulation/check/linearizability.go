@@ -81,7 +81,7 @@ func (l *linearizer) rankRow(operation *row) rankedRow {
 // checkKey reports the violations among operations, which are in ascending order of version.
 func (l *linearizer) checkKey(operations []row) {
 	l.witnesses = l.witnesses[:0]
-	initialVersion, forceable := findInitialVersion(operations), listForceableDeletions(operations)
+	initialVersion, forceable := findInitialVersion(operations), l.listForceableDeletions(operations)
 	// isBelowSkip says that the sweep has passed a skip and no successful operation since, so that a conflict may name a skipped version.
 	isBelowSkip := false
 	for end := len(operations); end > 0; {
@@ -123,13 +123,14 @@ func isDeletion(operation row) bool { return operation.IsWrite && operation.Valu
 
 // listForceableDeletions returns those of unknown outcome, in order of invocation. Each may have skipped versions once, unless
 // it has applied with its own version: it is the only write of a version that a successful operation has read or followed.
-func listForceableDeletions(operations []row) (deletions []row) {
+// An excluded deletion has an unknown outcome too: its receipt may be on another branch, and its client forces it until that is confirmed.
+func (l *linearizer) listForceableDeletions(operations []row) (deletions []row) {
 	writeCounts, isObserved, lowerVersion := map[uint32]int{}, map[uint32]bool{}, uint32(0)
 	for _, operation := range operations {
 		if operation.IsWrite && operation.GetOutcome() != history.OutcomeConflict {
 			writeCounts[operation.Version]++
 		}
-		if !operation.IsOK() {
+		if l.getOutcome(&operation) != history.OutcomeOK {
 			continue
 		}
 		version := operation.Version
@@ -145,7 +146,7 @@ func listForceableDeletions(operations []row) (deletions []row) {
 		return deletion.Version > 0 && writeCounts[deletion.Version] == 1 && isObserved[deletion.Version]
 	}
 	for _, operation := range operations {
-		if isDeletion(operation) && !operation.IsOK() && operation.GetOutcome() != history.OutcomeConflict && !hasApplied(operation) {
+		if isDeletion(operation) && l.getOutcome(&operation) != history.OutcomeOK && operation.GetOutcome() != history.OutcomeConflict && !hasApplied(operation) {
 			deletions = append(deletions, operation)
 		}
 	}

@@ -12,16 +12,10 @@ import (
 
 // checkWrites checks G1 on one key.
 func (c *checker) checkWrites(totals *keyTotals, key history.KeyHistory) {
-	var lastSaved, readBack *row
+	var lastSaved *row
 	for index := range key.Operations {
 		operation := &key.Operations[index]
-		if !operation.IsWrite {
-			if readBack == nil && operation.IsOK() && operation.GetPhase() == history.PhaseReadBack {
-				readBack = operation
-			}
-			continue
-		}
-		if !c.checkWriteStates(totals, &key, operation) {
+		if !operation.IsWrite || !c.checkWriteStates(totals, &key, operation) {
 			continue
 		}
 		if lastSaved != nil && lastSaved.Version == operation.Version && lastSaved.Client != operation.Client && c.hasRunEvent() {
@@ -29,14 +23,27 @@ func (c *checker) checkWrites(totals *keyTotals, key history.KeyHistory) {
 		}
 		lastSaved = operation
 	}
-	switch {
-	case lastSaved == nil:
+	if lastSaved == nil {
+		return
+	}
+	switch readBack := findReadBack(key.Operations, lastSaved); {
 	case readBack == nil && c.hasRunEvent():
 		totals.g1.addf("key %q has a saved write but could not be read back", key.Key)
 	case readBack == nil:
 	case readBack.Version < lastSaved.Version || readBack.Version == lastSaved.Version && readBack.ValueDigest != lastSaved.ValueDigest:
 		totals.g1.addf("key %q: %s was saved, but the final read is %s", key.Key, describeRow(lastSaved), describeRow(readBack))
 	}
+}
+
+// findReadBack returns the read-back of the lowest version, or nil. It skips that of another shard which preceded the end of write.
+func findReadBack(operations []row, write *row) *row {
+	for index := range operations {
+		read := &operations[index]
+		if !read.IsWrite && read.IsOK() && read.GetPhase() == history.PhaseReadBack && (read.Clock == write.Clock || read.Invoked >= write.Returned) {
+			return read
+		}
+	}
+	return nil
 }
 
 // checkWriteStates checks how one write ended, and reports whether it was saved.
@@ -63,11 +70,18 @@ func (c *checker) checkWriteStates(totals *keyTotals, key *history.KeyHistory, w
 		}
 	case write.IsOK() || key.FindStatus(write, client.WriteReceipted) != nil:
 		totals.unsavedCount++
-		if !slices.ContainsFunc(c.Cheats, func(cheat history.Cheat) bool { return cheat.Kind.StopsSaving() }) {
+		if !c.hasCheatThatStopsSaving() {
 			totals.g1.addf("key %q: %s has a receipt but ended neither saved nor dropped", key.Key, describeRow(write))
 		}
+	case key.FindStatus(write, client.WritePending) != nil && c.hasRunEvent() && c.firstConviction == never && !c.hasCheatThatStopsSaving():
+		// A convicted log is never confirmed, so it may not prove that a write has lost its version.
+		totals.g1.addf("key %q: %s is still pending after the drain", key.Key, describeRow(write))
 	}
 	return false
+}
+
+func (c *checker) hasCheatThatStopsSaving() bool {
+	return slices.ContainsFunc(c.Cheats, func(cheat history.Cheat) bool { return cheat.Kind.StopsSaving() })
 }
 
 // groupByLog keeps the order of each log's commitments, and of the logs' first ones.

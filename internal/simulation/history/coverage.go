@@ -33,16 +33,16 @@ func NewCoverage(h *History) *Coverage {
 
 // Find returns the attestation that covers a successful operation, or nil.
 // isAbandoned says that the operation's session ended before that attestation.
-// An operation without a Number is covered by its client's next attestation.
+// An operation without a Number is covered by the next attestation that its client signs.
 func (c *Coverage) Find(row *OperationRow) (attestation *Attestation, isAbandoned bool) {
 	attestations := c.Clients[row.Client]
 	index := sort.Search(len(attestations), func(index int) bool {
 		if row.Number == 0 {
-			return attestations[index].Invoked >= row.Returned
+			return cmp.Or(attestations[index].Signed, attestations[index].Invoked) >= row.Returned
 		}
 		return attestations[index].GetEndOperation() > row.Number
 	})
-	if index < len(attestations) && attestations[index].FirstOperation <= row.Number {
+	if index < len(attestations) && (row.Number == 0 || attestations[index].FirstOperation <= row.Number) {
 		attestation = &attestations[index]
 	}
 	isAbandoned = slices.ContainsFunc(c.abandonments[row.Client], func(abandonment Abandonment) bool {

@@ -106,11 +106,14 @@ type Operation struct {
 	// Number is the operation's position in its client's operation log, from 1.
 	Number uint32 `json:"operation,omitempty"`
 	Phase  Phase  `json:"phase,omitempty"`
+	// OperationID is set for a write that can still apply after its call. The last [WriteStatus]
+	// with that ID, and the same client, key and value, replaces Version.
+	OperationID protocol.OperationID `json:"operation_id,omitzero" sample:"-"`
 	// Clock numbers the file that the operation was read from, and so the process whose clock timed it.
 	Clock uint16 `json:"-"`
 }
 
-// WriteStatus is a change of a write's state, as the SDK reported it.
+// WriteStatus is a change of a write's state, as the SDK reported it. The state is pending only for a write that the drain left so.
 type WriteStatus struct {
 	Key      string            `json:"key"`
 	Version  uint32            `json:"version"`
@@ -123,6 +126,8 @@ type WriteStatus struct {
 	LogSize uint64 `json:"log_size,omitempty"`
 	// Log is the ID of that log, or zero for the first one.
 	Log protocol.Hash `json:"log,omitzero" sample:"-"`
+	// OperationID stays the same if the write gets another version.
+	OperationID protocol.OperationID `json:"operation_id,omitzero" sample:"-"`
 }
 
 // Attestation is an attestation that a quorum acknowledged or, if IsDirect, that is final on the ledger.

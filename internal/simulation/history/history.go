@@ -14,7 +14,7 @@ import (
 // concurrent use; everything else must wait until the last Add has returned.
 type History struct {
 	mutex sync.Mutex
-	// Runs and Loads have one element per shard.
+	// Runs has one element per shard, and Loads one per shard with traffic.
 	Runs              []Run
 	Loads             []Load
 	Attestations      []Attestation

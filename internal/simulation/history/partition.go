@@ -73,12 +73,13 @@ func (r *OperationRow) GetScheduled() Time {
 	return r.Invoked - time.Duration(r.delayMicros)*time.Microsecond
 }
 
-// StatusRow is a [WriteStatus] in 48 bytes that hold no pointer.
+// StatusRow is a [WriteStatus] in 56 bytes that hold no pointer.
 type StatusRow struct {
 	Observed    Time
 	LogSize     uint64
 	valueDigest uint64
 	logDigest   uint64
+	idDigest    uint64
 	Client      ClientID
 	Version     uint32
 	keyIndex    uint32
@@ -95,6 +96,8 @@ type partition struct {
 	keyIndexes map[string]uint32
 	operations [][]OperationRow
 	statuses   [][]StatusRow
+	// unfinishedWrites has the position in operations of each write with an OperationID.
+	unfinishedWrites map[writeID]int
 }
 
 // lockPartition returns the locked partition of key, and the key's index in it.
@@ -147,6 +150,7 @@ func (o *Operation) addTo(h *History, offset Time) {
 	defer p.mutex.Unlock()
 	row.keyIndex = keyIndex
 	p.operations = appendRow(p.operations, row)
+	p.indexUnfinishedWrite(&row, o.OperationID)
 }
 
 // IsInLog reports whether log is the [WriteStatus.Log] of the row.
@@ -157,7 +161,8 @@ func (s *WriteStatus) addTo(h *History, offset Time) {
 	defer p.mutex.Unlock()
 	p.statuses = appendRow(p.statuses, StatusRow{
 		Observed: s.Observed + offset, LogSize: s.LogSize, Client: s.Client, Version: s.Version,
-		valueDigest: digestHash(s.ValueHash), logDigest: digestHash(&s.Log), keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
+		valueDigest: digestHash(s.ValueHash), logDigest: digestHash(&s.Log), idDigest: digestOperationID(s.OperationID),
+		keyIndex: keyIndex, state: uint8(slices.Index(writeStates, s.State)),
 	})
 }
 
@@ -181,6 +186,7 @@ func VisitKeys[S any](h *History, visit func(state *S, key KeyHistory)) []*S {
 		workers.Go(func() {
 			for index := nextPartition.Add(1) - 1; index < partitionCount; index = nextPartition.Add(1) - 1 {
 				p := &h.partitions[index]
+				p.updateWriteVersions()
 				operations := groupRows(p.operations, len(p.keys), func(row *OperationRow) (uint32, uint32) { return row.keyIndex, row.Version })
 				statuses := groupRows(p.statuses, len(p.keys), func(row *StatusRow) (uint32, uint32) { return row.keyIndex, row.Version })
 				for keyIndex, key := range p.keys {
