@@ -23,7 +23,7 @@ const (
 
 // sendReport performs one request of the session core.
 func (c *Client) sendReport(request *session.ReportRequest) {
-	result := c.network.shareReport(request)
+	result := c.network.shareReport(request, c.network.callReportRoute)
 	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
 	if result != (session.ReportResult{}) && !result.IsOverloaded && c.network.status.awaitRecent(c.network.ctx) == nil {
 		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
@@ -48,25 +48,27 @@ type sharedReportKey struct {
 }
 
 // shareReport lets the clients of a Network that have the same view use one request. Each sends its own if a member needs receipts.
-func (n *Network) shareReport(request *session.ReportRequest) session.ReportResult {
+// A timeout holds for all of them, because their own requests would only wait for the silent member as long again.
+func (n *Network) shareReport(request *session.ReportRequest, call func(*session.ReportRequest) (result session.ReportResult, hasTimedOut bool)) session.ReportResult {
 	message := &request.Message
 	key := sharedReportKey{request.Cosigners.ConfigurationSequence, request.Member, message.View.TreeHead, message.NeedsForwarding, message.OmitsEvidence}
-	getResult, isShared := n.reports.LoadOrStore(key, sync.OnceValue(func() session.ReportResult {
-		result := n.callReportRoute(request)
+	getResult, isShared := n.reports.LoadOrStore(key, sync.OnceValues(func() (session.ReportResult, bool) {
+		result, hasTimedOut := call(request)
 		if result.IsShareable() {
 			time.AfterFunc(sharedViewLifetime, func() { n.reports.Delete(key) })
 		} else {
 			n.reports.Delete(key)
 		}
-		return result
+		return result, hasTimedOut
 	}))
-	if result := getResult.(func() session.ReportResult)(); !isShared || result.IsShareable() {
-		return result
+	result, hasTimedOut := getResult.(func() (session.ReportResult, bool))()
+	if isShared && !result.IsShareable() && !hasTimedOut {
+		result, _ = call(request)
 	}
-	return n.callReportRoute(request)
+	return result
 }
 
-func (n *Network) callReportRoute(request *session.ReportRequest) session.ReportResult {
+func (n *Network) callReportRoute(request *session.ReportRequest) (result session.ReportResult, hasTimedOut bool) {
 	ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
 	defer cancel()
 	var answer protocol.ReportAnswer
@@ -75,9 +77,9 @@ func (n *Network) callReportRoute(request *session.ReportRequest) session.Report
 		err = member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer)
 	}
 	if err != nil {
-		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}
+		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}, ctx.Err() != nil
 	}
-	return request.VerifyAnswer(&answer)
+	return request.VerifyAnswer(&answer), false
 }
 
 // admitCall is admitOperation that waits while start returns session.ErrReadsPaused.
