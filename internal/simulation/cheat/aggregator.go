@@ -165,12 +165,16 @@ func (l *lyingAggregator) postForgeries(ctx context.Context, view ledgerView) {
 	if latest.Size > view.audit.GetAggregator(self).Held.Size {
 		submit(lieHeld, protocol.Transaction{Report: &protocol.Report{Held: &latest.TreeHead}})
 	}
-	// Validators keep a report for an epoch that is about to close.
-	if view.height+1 < l.genesis.Ledger.WindowEndHeight(epoch) {
-		return
+	// Validators keep a report for an epoch that is about to close. On a convicted log, the block that closes
+	// an epoch also decides it, so that could leave a single block. There each kind is sent until one is accepted.
+	isDue := func(lie string) bool {
+		_, isTold := l.toldLies.Load(lie)
+		return view.height+1 >= l.genesis.Ledger.WindowEndHeight(epoch) || (view.audit.ConvictionCount > 0 && !isTold)
 	}
-	submit(lieOK, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: latest.TreeHead}}})
-	if tellsAllLies {
+	if isDue(lieOK) {
+		submit(lieOK, protocol.Transaction{Report: &protocol.Report{OK: &protocol.OKReport{Epoch: epoch, Commitment: latest.TreeHead}}})
+	}
+	if tellsAllLies && isDue(lieOverdue) {
 		overdue := &protocol.OverdueReport{Epoch: epoch, Height: view.height, Reason: protocol.ReasonLogWithheld, Unaccounted: &latest.Checkpoint}
 		submit(lieOverdue, protocol.Transaction{Report: &protocol.Report{Overdue: overdue}})
 	}
