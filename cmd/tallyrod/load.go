@@ -48,8 +48,9 @@ has the key of publisher NAME and not the owner's.
 To share one scenario among N machines, give each its own --shard and the same
 --start-time, then pass all output directories to 'tallyrod check'.
 
-A shard assumes that another serves the cheats, and requires no confirmations after
-the time of the first one by the server, since a convicted log gets none.
+If the scenario has cheats, shard 0 of several serves only those and the others share
+the traffic. They require no confirmations after the time of the first cheat by the
+server, since a convicted log gets none.
 
 With --signing-key it also serves the scenario's cheats against single clients,
 which convict the log for good. With --directory it injects the scenario's ledger

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/history"
+	"github.com/tallyrod/tallyrod/internal/simulation/load"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
@@ -26,8 +28,17 @@ const filesPerSession = 3
 // filesPerCheatedSession adds the aggregators to which a session attests when the provider relays nothing.
 const filesPerCheatedSession = 7
 
-// countShards returns how many load processes the limit on open files requires for s.
-func countShards(s *scenario.Scenario) (int, error) {
+// countShards returns the number of load processes for s, and of those with traffic. Beside many independent clients, the first serves only the cheats.
+func countShards(s *scenario.Scenario) (shardCount, trafficShardCount int, err error) {
+	trafficShardCount, err = countTrafficShards(s)
+	if len(s.Cheats) > 0 && (trafficShardCount > 1 || load.HasManySessions(s)) {
+		return trafficShardCount + 1, trafficShardCount, err
+	}
+	return trafficShardCount, trafficShardCount, err
+}
+
+// countTrafficShards returns how many load processes the limit on open files requires for s.
+func countTrafficShards(s *scenario.Scenario) (int, error) {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil || s.Readers.Connections != scenario.ConnectionsIndependent {
 		return 1, err
@@ -57,6 +68,16 @@ type shardProcess struct {
 	directory, logPath string
 }
 
+// progressWriter passes each line of a load process on as progress.
+type progressWriter struct{ *run }
+
+func (w progressWriter) Write(lines []byte) (int, error) {
+	for line := range bytes.Lines(lines) {
+		w.printProgress("%s", bytes.TrimSpace(line))
+	}
+	return len(lines), nil
+}
+
 // startShards starts the preload of every shard but 0. The processes end with ctx.
 func (r *run) startShards(ctx context.Context) error {
 	for index := 1; index < r.shardCount; index++ {
@@ -80,11 +101,14 @@ func (r *run) startShard(ctx context.Context, index int) (*shardProcess, error) 
 	if err := errors.Join(executableErr, err); err != nil {
 		return nil, err
 	}
-	defer logFile.Close()
+	context.AfterFunc(ctx, func() { _ = logFile.Close() }) // the process ends with ctx too
 	shard.command = exec.CommandContext(ctx, executable, "load", r.ScenarioPath, "--config", filepath.Join(nodesDirectory, deployment.OwnerFileName),
 		"--shard", fmt.Sprintf("%d/%d", index, r.shardCount), "--start-time", "-", "--output-directory", shard.directory,
 		"--transport", string(r.Scenario.Transport), "--confirmation", string(r.Scenario.Readers.Confirmation), "--connections", string(r.Scenario.Readers.Connections))
-	shard.command.Env, shard.command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", countShardCores(r.shardCount))), logFile
+	shard.command.Env, shard.command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", countShardCores(r.trafficShardCount))), logFile
+	if index == 1 && r.trafficShardCount < r.shardCount { // This process has no traffic to report.
+		shard.command.Stderr = io.MultiWriter(logFile, progressWriter{r})
+	}
 	var outputErr error
 	shard.input, err = shard.command.StdinPipe()
 	shard.output, outputErr = shard.command.StdoutPipe()

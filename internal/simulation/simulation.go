@@ -59,9 +59,9 @@ type run struct {
 	injector  *cheat.Injector
 	runFault  func(context.Context, devnet.Fault) (devnet.Observation, error)
 	// generator runs the first of shardCount shards, and shards the others.
-	shardCount int
-	shards     []*shardProcess
-	shardExits errgroup.Group
+	shardCount, trafficShardCount int
+	shards                        []*shardProcess
+	shardExits                    errgroup.Group
 
 	callbackMutex sync.Mutex
 	// forkMutex keeps a scheduled fork and a cheat's fork apart.
@@ -150,7 +150,7 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 	if err := deployment.CreateFile(r.getPath(deployment.GenesisFileName), r.cluster.Genesis); err != nil {
 		return nil, nil, err
 	}
-	if r.shardCount, err = countShards(r.Scenario); err == nil {
+	if r.shardCount, r.trafficShardCount, err = countShards(r.Scenario); err == nil {
 		err = r.startShards(ctx)
 	}
 	if err != nil {
@@ -190,7 +190,7 @@ func (r *run) runClients(ctx context.Context) (_ []report.Cheat, _ []check.Resul
 
 // runLoad returns when the traffic, every fault and every cheat's actions have ended.
 func (r *run) runLoad(ctx context.Context) error {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countShardCores(r.shardCount)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(countShardCores(r.trafficShardCount)))
 	if r.Scenario.Servers.HavePriority {
 		if err := r.cluster.PrioritizeServers(); err != nil {
 			return fmt.Errorf("servers.have_priority: %w", err)

@@ -35,6 +35,8 @@ type Client struct {
 	// sessionReferences counts a reader's open session and its reads in flight.
 	sessionReferences atomic.Int32
 	abandonsSession   atomic.Bool
+	// isStopped is set once the drain has closed the SDK client. Only the drain uses it.
+	isStopped bool
 }
 
 // skewedClock is the system clock with a constant offset.
@@ -218,6 +220,9 @@ func (c *Client) recordRead(operation history.Operation, item client.Item, err e
 func (c *Client) recordWrite(operation history.Operation, mutation client.Mutation, result client.WriteResult) {
 	operation.IsWrite, operation.Key, operation.Version = true, mutation.Key, uint32(result.Version)
 	operation.IsConfirmed, operation.LogSize = result.Err == nil && result.Confirmed, result.Receipt.Head.Size
+	if result.Err != nil {
+		operation.OperationID = result.OperationID
+	}
 	if !mutation.Delete {
 		operation.ValueHash = new(protocol.HashBytes(mutation.Value))
 	}
@@ -246,11 +251,14 @@ func (c *Client) recordOperation(operation *history.Operation, number uint64, er
 }
 
 func (c *Client) recordWriteState(write client.WriteStatus) {
-	if write.State == client.WritePending {
-		return
+	if write.State != client.WritePending {
+		c.recordWriteStatus(write)
 	}
+}
+
+func (c *Client) recordWriteStatus(write client.WriteStatus) {
 	status := &history.WriteStatus{
-		Key: write.Key, Version: uint32(write.Version), State: write.State, Observed: c.generator.recorder.Now(), Client: c.ID,
+		Key: write.Key, Version: uint32(write.Version), State: write.State, Observed: c.generator.recorder.Now(), Client: c.ID, OperationID: write.OperationID,
 	}
 	if write.ValueHash != (protocol.Hash{}) {
 		status.ValueHash = &write.ValueHash

@@ -37,6 +37,16 @@ type Shard struct{ Index, Count int }
 // countOwned returns how many of the indexes below total belong to the shard.
 func (s Shard) countOwned(total int) int { return (total + s.Count - 1 - s.Index) / s.Count }
 
+// selectTrafficShard returns the share of the scheduled clients that config's shard runs. If several shards
+// share a scenario with cheats, the first has none, so that its victims compete with no other client for cores and descriptors.
+func selectTrafficShard(config Config) (share Shard, hasTraffic bool) {
+	shard := config.Shard
+	if shard.Count == 1 || len(config.Scenario.Cheats)+len(config.RemoteCheats) == 0 {
+		return shard, true
+	}
+	return Shard{Index: max(0, shard.Index-1), Count: shard.Count - 1}, shard.Index > 0
+}
+
 // Config configures a [Generator].
 type Config struct {
 	Scenario *scenario.Scenario
@@ -69,8 +79,12 @@ type Generator struct {
 	networkOptions client.NetworkOptions
 	monitor        *monitor
 	keys           keySpace
+	heapBudget     heapBudget
 
-	// publishers and readers are this shard's: element i has the global index i*Shard.Count + Shard.Index.
+	// trafficShard and hasTraffic are the results of selectTrafficShard.
+	trafficShard Shard
+	hasTraffic   bool
+	// publishers and readers are this shard's: element i has the global index i*trafficShard.Count + trafficShard.Index.
 	publishers, readers []*Client
 	counters            counters
 	// lastEpoch is the largest covering epoch of an acknowledged attestation.
@@ -98,11 +112,12 @@ func New(config Config) (*Generator, error) {
 	config.Shard = cmp.Or(config.Shard, Shard{Count: 1})
 	s, shard := config.Scenario, config.Shard
 	g := &Generator{config: config, scenario: s, recorder: config.Recorder, keys: newKeySpace(s), extraKeys: map[string]bool{}}
+	g.trafficShard, g.hasTraffic = selectTrafficShard(config)
 	switch {
 	case shard.Index < 0 || shard.Index >= shard.Count:
 		return nil, fmt.Errorf("shard is %d/%d; expected I/N with 0 <= I < N", shard.Index, shard.Count)
-	case s.Readers.ReadsPerSecond > 0 && s.Readers.Count < shard.Count:
-		return nil, fmt.Errorf("readers.count is %d; expected at least one reader for each of %d shards", s.Readers.Count, shard.Count)
+	case s.Readers.ReadsPerSecond > 0 && s.Readers.Count < g.trafficShard.Count:
+		return nil, fmt.Errorf("readers.count is %d; expected at least one reader for each of %d shards", s.Readers.Count, g.trafficShard.Count)
 	case config.SigningKey == nil || !g.isOwner() && config.Publisher == "":
 		return nil, errors.New("the load needs the directory owner's key, or a registered publisher's key and name (key_file and publisher in client.yaml)")
 	case !g.isOwner():
@@ -130,11 +145,16 @@ func New(config Config) (*Generator, error) {
 
 // getOperationRate returns the operations per second of this shard, outside bursts.
 func (g *Generator) getOperationRate() float64 {
-	return (g.scenario.Readers.ReadsPerSecond + g.scenario.Publishers.WritesPerSecond) / float64(g.config.Shard.Count)
+	return (g.scenario.Readers.ReadsPerSecond + g.scenario.Publishers.WritesPerSecond) / float64(g.trafficShard.Count)
 }
 
 // isHighRate reports whether the clients would delay each other by sharing this process.
 func (g *Generator) isHighRate() bool { return g.getOperationRate() >= minHeavyRate }
+
+// HasManySessions reports whether the connections of the independent clients of s would delay the victims of a cheat in their process.
+func HasManySessions(s *scenario.Scenario) bool {
+	return (&Generator{scenario: s, trafficShard: Shard{Count: 1}}).hasManySessions()
+}
 
 func (g *Generator) isOwner() bool {
 	return g.config.SigningKey.Public() == g.config.Genesis.Log.Descriptor.Owner

@@ -24,24 +24,21 @@ const (
 	// them rare. It takes no more than the run's garbage, at garbageBytesPerOperation (journal/confirmation-cost.md).
 	memoryDivisor            = 4
 	garbageBytesPerOperation = 8 << 10
-	// runtimeGCPercent, scaled with the resident heap, keeps the runtime's own goal distant. Near that goal, allocating goroutines
-	// must assist the collector, which delayed reads by 100 ms (journal/woodvale-tuning.md).
-	runtimeGCPercent  = 1500
-	drainGCPercent    = 300
-	heapCheckInterval = 100 * time.Millisecond
-	pageBytes         = 4096
+	drainGCPercent           = 300
+	heapCheckInterval        = 100 * time.Millisecond
+	pageBytes                = 4096
 	// initialHeapBytes exceeds the heap during the preload of 300,000 clients and a million keys.
 	initialHeapBytes = 3 << 30
 )
 
 // isHeapTuned is false for a light load, and if the user has set GOGC.
 func (g *Generator) isHeapTuned() bool {
-	return (g.isHighRate() || g.hasManySessions()) && os.Getenv("GOGC") == ""
+	return g.hasTraffic && (g.isHighRate() || g.hasManySessions()) && os.Getenv("GOGC") == ""
 }
 
 func (g *Generator) hasManySessions() bool {
 	const minSessionCount = 2000
-	return g.hasIndependentClients() && g.scenario.Readers.OnlineFraction*float64(g.config.Shard.countOwned(g.scenario.Readers.Count)) >= minSessionCount
+	return g.hasIndependentClients() && g.scenario.Readers.OnlineFraction*float64(g.trafficShard.countOwned(g.scenario.Readers.Count)) >= minSessionCount
 }
 
 // getResidentRatio returns the size of the resident heap in units of liveBytes.
@@ -49,7 +46,7 @@ func (g *Generator) getResidentRatio(liveBytes uint64) uint64 {
 	if g.hasIndependentClients() {
 		return independentResidentRatio
 	}
-	if g.config.Shard.Count > 1 {
+	if g.trafficShard.Count > 1 {
 		return residentRatio
 	}
 	garbageBytes := uint64(g.getOperationRate()*g.scenario.Duration.Seconds()) * garbageBytesPerOperation
@@ -77,9 +74,9 @@ func (g *Generator) prepareHeap(ctx context.Context) {
 	}
 	runtime.GC()
 	liveBytes, _ := measureHeap()
-	ratio := g.getResidentRatio(liveBytes)
-	debug.SetGCPercent(runtimeGCPercent * int(max(ratio, residentRatio)) / residentRatio)
-	chunks := hugepage.AllocateChunks(int(liveBytes * (ratio - 1)))
+	g.heapBudget = heapBudget((g.getResidentRatio(liveBytes) - 1) * liveBytes)
+	debug.SetGCPercent(g.heapBudget.getGCPercent(liveBytes))
+	chunks := hugepage.AllocateChunks(int(g.heapBudget))
 	_ = runEach(ctx, len(chunks), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error { // fails only if ctx ends
 		for offset := 0; offset < len(chunks[index]); offset += pageBytes {
 			chunks[index][offset] = 1
@@ -89,17 +86,34 @@ func (g *Generator) prepareHeap(ctx context.Context) {
 	runtime.GC()
 }
 
+// heapBudget is the heap size in bytes at which the generator starts a collection, while the live heap is under half of it.
+type heapBudget uint64
+
+// getThreshold returns the heap size at which the generator starts a collection. The history of a long run outgrows the budget.
+func (b heapBudget) getThreshold(liveBytes uint64) uint64 { return max(uint64(b), 2*liveBytes) }
+
+// getGCPercent puts the runtime's own goal one budget above the threshold. Near that goal, allocating goroutines must assist the
+// collector, which delayed reads by 100 ms (journal/woodvale-tuning.md). Only that goal bounds the heap during a long boundary or a
+// slow collection, so it must not be a fixed multiple of a live heap that grows.
+func (b heapBudget) getGCPercent(liveBytes uint64) int {
+	return int(100*(b.getThreshold(liveBytes)+uint64(b))/liveBytes) - 100
+}
+
 // collectGarbage starts the collections until ctx ends, and then leaves them to the runtime again.
 func (t *traffic) collectGarbage(ctx context.Context) {
 	if !t.isHeapTuned() {
 		return
 	}
-	defer debug.SetGCPercent(drainGCPercent)
-	initialBytes, _ := measureHeap()
+	budget, percent, previousLiveBytes := t.heapBudget, drainGCPercent, uint64(0)
 	for wait.Sleep(ctx, heapCheckInterval) == nil {
-		// The history of a long run outgrows the resident heap.
-		if liveBytes, totalBytes := measureHeap(); totalBytes > max((t.getResidentRatio(initialBytes)-1)*initialBytes, 2*liveBytes) && !t.isAtBoundary.Load() {
+		liveBytes, totalBytes := measureHeap()
+		if liveBytes != previousLiveBytes { // SetGCPercent stops the world.
+			percent, previousLiveBytes = budget.getGCPercent(liveBytes), liveBytes
+			debug.SetGCPercent(percent)
+		}
+		if totalBytes > budget.getThreshold(liveBytes) && !t.isAtBoundary.Load() {
 			runtime.GC()
 		}
 	}
+	debug.SetGCPercent(min(percent, drainGCPercent))
 }

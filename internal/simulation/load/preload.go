@@ -30,6 +30,9 @@ const (
 // Preload creates the clients, registers the publishers and writes every key of
 // this shard. A key that an earlier run left behind gets a new version.
 func (g *Generator) Preload(ctx context.Context) error {
+	if !g.hasTraffic {
+		return nil
+	}
 	started := time.Now()
 	if err := g.createClients(ctx); err != nil {
 		return err
@@ -41,7 +44,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 	var writtenCount atomic.Int64
 	stopProgress := startProgress(func() { g.printProgress("preload: %d of %d keys", writtenCount.Load(), keyCount) })
 	defer stopProgress()
-	err := runEach(ctx, len(batches), min(preloadWorkers, max(1, totalPreloadWorkers/g.config.Shard.Count)), func(ctx context.Context, index int) error {
+	err := runEach(ctx, len(batches), min(preloadWorkers, max(1, totalPreloadWorkers/g.trafficShard.Count)), func(ctx context.Context, index int) error {
 		defer writtenCount.Add(int64(batches[index].keyCount))
 		return g.preloadBatch(ctx, batches[index])
 	})
@@ -90,7 +93,7 @@ func (g *Generator) openConnections(ctx context.Context) error {
 }
 
 func (g *Generator) createClients(ctx context.Context) error {
-	shard, attest := g.config.Shard, g.scenario.Readers.Attest
+	shard, attest := g.trafficShard, g.scenario.Readers.Attest
 	g.publishers = make([]*Client, shard.countOwned(g.keys.publisherCount))
 	g.readers = make([]*Client, shard.countOwned(g.scenario.Readers.Count))
 	return runEach(ctx, len(g.publishers)+len(g.readers), runtime.GOMAXPROCS(0), func(_ context.Context, index int) (err error) {
@@ -108,12 +111,12 @@ func (g *Generator) createClients(ctx context.Context) error {
 }
 
 func (g *Generator) getGlobalIndex(index int) int {
-	return index*g.config.Shard.Count + g.config.Shard.Index
+	return index*g.trafficShard.Count + g.trafficShard.Index
 }
 
 // getPublisher returns the publisher of one of this shard's keys.
 func (g *Generator) getPublisher(keyIndex int) *Client {
-	return g.publishers[keyIndex%g.keys.publisherCount/g.config.Shard.Count]
+	return g.publishers[keyIndex%g.keys.publisherCount/g.trafficShard.Count]
 }
 
 func (g *Generator) registerPublishers(ctx context.Context) error {

@@ -114,7 +114,7 @@ func TestShardsPreloadEachKeyOnce(t *testing.T) {
 	var s schedule
 	for index := range 3 {
 		s = newSchedule(t, Shard{Index: index, Count: 3})
-		g := &Generator{config: Config{Shard: s.shard}, scenario: s.Scenario, keys: s.keys, publishers: make([]*Client, s.shard.countOwned(10))}
+		g := &Generator{trafficShard: s.shard, scenario: s.Scenario, keys: s.keys, publishers: make([]*Client, s.shard.countOwned(10))}
 		batches, _ := g.listKeyBatches(32)
 		for _, batch := range batches {
 			for _, key := range g.listKeys(batch) {

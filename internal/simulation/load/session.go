@@ -122,9 +122,9 @@ func (c *Client) isIndependentReader() bool { return c.device != nil && c.device
 // To save a first session of each, the readers start with copies of the state that a few real ones have stored.
 func (g *Generator) prepareDevices(ctx context.Context) error {
 	// A template selects the edge of its copies, so all shards together need some hundreds for each edge.
-	templatesPerNode := min(64, max(4, 512/g.config.Shard.Count))
+	templatesPerNode := min(64, max(4, 512/g.trafficShard.Count))
 	templates := make([][]client.Change, min(len(g.readers), templatesPerNode*max(len(g.config.Genesis.Log.Servers), g.scenario.Servers.Edges)))
-	err := runEach(ctx, len(templates), max(4, sessionWorkers/g.config.Shard.Count), func(ctx context.Context, index int) (err error) {
+	err := runEach(ctx, len(templates), max(4, sessionWorkers/g.trafficShard.Count), func(ctx context.Context, index int) (err error) {
 		templates[index], err = g.runFirstSessions(ctx, g.readers[index])
 		return err
 	})
@@ -136,7 +136,7 @@ func (g *Generator) prepareDevices(ctx context.Context) error {
 			return err
 		}
 	}
-	onlineCount := schedule{Scenario: g.scenario, shard: g.config.Shard}.newSessionWindow().onlineCount
+	onlineCount := schedule{Scenario: g.scenario, shard: g.trafficShard}.newSessionWindow().onlineCount
 	return runEach(ctx, min(onlineCount, len(g.readers)), sessionWorkers, func(ctx context.Context, index int) error {
 		return g.readers[index].readBeforeLoad(ctx)
 	})

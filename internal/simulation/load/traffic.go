@@ -56,7 +56,11 @@ type traffic struct {
 // Run sends the scheduled operations from start on, whatever their latency.
 // It returns when they have finished and every session has ended.
 func (g *Generator) Run(ctx context.Context, start time.Time) error {
-	s := schedule{Scenario: g.scenario, keys: g.keys, shard: g.config.Shard}
+	if !g.hasTraffic {
+		g.sleepUntil(ctx, g.recorder.ConvertTime(start)+g.scenario.Duration, nil)
+		return ctx.Err()
+	}
+	s := schedule{Scenario: g.scenario, keys: g.keys, shard: g.trafficShard}
 	var peak segment
 	for _, next := range s.listSegments() {
 		peak.readsPerSecond, peak.writesPerSecond = max(peak.readsPerSecond, next.readsPerSecond), max(peak.writesPerSecond, next.writesPerSecond)
@@ -64,7 +68,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	t := &traffic{
 		Generator: g, schedule: s,
 		reads: g.newPoolForRate(peak.readsPerSecond, readSpan, minReadsInFlight), writes: newWritePool(g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight)),
-		sessionEnds: newWorkerPool(attestationWorkers, len(g.readers)+1), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
+		sessionEnds: g.newSessionEndPool(), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, t.start, nil)
 	cpuSeconds, ledgerWrites := getCPUSeconds(), g.monitor.getState().tip.TotalWrites
@@ -103,11 +107,21 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 }
 
 func (g *Generator) newPoolForRate(perSecond float64, inFlightSpan time.Duration, minInFlight int) *workerPool {
-	if perSecond /= float64(g.config.Shard.Count); g.hasIndependentClients() {
+	if perSecond /= float64(g.trafficShard.Count); g.hasIndependentClients() {
 		inFlightSpan += independentSpan
 	}
-	maxWorkers := max(minInFlight/g.config.Shard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
+	maxWorkers := max(minInFlight/g.trafficShard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
+}
+
+// newSessionEndPool queues no independent client. In an outage each attestation takes its whole timeout, so a queue would
+// keep ever more sessions open and dialing, up to one for every reader.
+func (g *Generator) newSessionEndPool() *workerPool {
+	maxWorkers := attestationWorkers
+	if g.hasIndependentClients() {
+		maxWorkers = max(maxWorkers, len(g.readers))
+	}
+	return newWorkerPool(maxWorkers, len(g.readers)+1)
 }
 
 // getEmulatedDelay returns what the emulated round trips add at most to a call on a new connection.
