@@ -1,7 +1,8 @@
 # What a restore of the voters cannot do
 
 `TestRestoreAfterProcedure -all-procedures` takes a backup, runs one of 12 procedures and restores the voters, under a load that overwrites small and large values.
-On 3 shared cores, service resumed after 1.1 to 6.1 s in 11 of them. After four rebuilt aggregators, `status` named a migration in that time, and the migration kept every confirmed write. The test has no upgrade and no key rotation.
+On 3 shared cores, service resumed after 1.1 to 6.1 s in 11 of them. After four rebuilt aggregators, `status` named a migration in that time, and the migration kept every confirmed write. `TestRestoreAfterRotation` covers a key rotation, without load. A restore across an upgrade needs an earlier program, so it was checked only by the script that found the bug.
+The runbook's remedies for a replaced majority and for larger abandoned stores were each followed once on real processes.
 
 ## An honest provider can be `unverified`
 
@@ -31,7 +32,7 @@ The verdict is `unverified` and never `convicted`, and a later `consistent` epoc
 | No member retains the entries after the backup | A load is a Raft entry, so it cannot be a listing of the directory | Newer disks, or a migration |
 | The backup has a batch that was never committed, or an abandoned branch | The new leader commits and applies its Raft log before it loads, and a store cannot undo that | A migration |
 
-The second case needs a change of leader just after the backup, or two restores. It occurred in 1 of 400 simulator seeds of the cluster workload.
+The second case needs a change of leader just after the backup, or two restores. It ends 2 of 100 seeds of the simulator's schedule "all disks from a backup", which restores twice.
 Discarding the uncommitted end of the Raft log would avoid it. But a voter cannot tell a restore from a power loss, after which that end holds up to a second of confirmed entries, so every such start would depend on a load. It was not built.
 
 Both cases have one cure, which was not built either: one voter loads a verified listing with its values, and starts a new Raft history from which the others take snapshots.
