@@ -22,24 +22,34 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 	late.Outcome = history.OutcomeUnknown
 	conflict := newOperation(true, 3, 2, 2, 6)
 	conflict.Outcome = history.OutcomeConflict
+	first, overlapping := newOperation(true, skipped, 0, 2, 6), newOperation(true, skipped+9, 0, 3, 6)
+	overlapping.Outcome = history.OutcomeUnknown
+	small := overlapping
+	small.Version = 9
 	for name, test := range map[string]struct {
 		operations     []history.Operation
 		isLinearizable bool
 	}{
-		"forced copy":                   {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7)}, true},
-		"put above it":                  {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
-		"conflict within the skip":      {[]history.Operation{put, conflict, newOperation(true, skipped, 0, 2, 6)}, true},
-		"read within the skip":          {[]history.Operation{put, newOperation(false, 3, 2, 2, 6), newOperation(true, skipped, 0, 2, 6)}, false},
-		"copy of a successful deletion": {[]history.Operation{put, confirmed, newOperation(false, skipped, 0, 7, 7)}, false},
-		"copy of an observed deletion":  {[]history.Operation{put, late, newOperation(false, 2, 0, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
-		"copy over a later put":         {[]history.Operation{put, late, newOperation(true, 3, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
-		"copy over a kept put":          {[]history.Operation{put, late, newOperation(true, 2, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, true},
-		"no deletion":                   {[]history.Operation{put, newOperation(false, skipped, 0, 7, 7)}, false},
-		"prompt deletion":               {[]history.Operation{put, newOperation(true, 2, 0, 2, 2), newOperation(false, skipped, 0, 7, 7)}, false},
-		"value that nobody wrote":       {[]history.Operation{put, late, newOperation(false, skipped, 2, 7, 7)}, false},
-		"skip before the deletion":      {[]history.Operation{put, newOperation(false, skipped, 0, 3, 3), newOperation(true, skipped+1, 0, 4, 8)}, false},
-		"two skips":                     {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7), newOperation(false, 2*skipped, 0, 8, 8)}, false},
-		"stale read after it":           {[]history.Operation{put, newOperation(true, skipped, 0, 2, 6), newOperation(false, 1, 1, 7, 7)}, false},
+		"forced copy":                              {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7)}, true},
+		"put above it":                             {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
+		"conflict within the skip":                 {[]history.Operation{put, conflict, newOperation(true, skipped, 0, 2, 6)}, true},
+		"read within the skip":                     {[]history.Operation{put, newOperation(false, 3, 2, 2, 6), newOperation(true, skipped, 0, 2, 6)}, false},
+		"copy of a successful deletion":            {[]history.Operation{put, confirmed, newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy of an observed deletion":             {[]history.Operation{put, late, newOperation(false, 2, 0, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy over a later put":                    {[]history.Operation{put, late, newOperation(true, 3, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, false},
+		"copy over a kept put":                     {[]history.Operation{put, late, newOperation(true, 2, 2, 3, 3), newOperation(false, skipped, 0, 7, 7)}, true},
+		"no deletion":                              {[]history.Operation{put, newOperation(false, skipped, 0, 7, 7)}, false},
+		"prompt deletion":                          {[]history.Operation{put, newOperation(true, 2, 0, 2, 2), newOperation(false, skipped, 0, 7, 7)}, false},
+		"value that nobody wrote":                  {[]history.Operation{put, late, newOperation(false, skipped, 2, 7, 7)}, false},
+		"skip before the deletion":                 {[]history.Operation{put, newOperation(false, skipped, 0, 3, 3), newOperation(true, skipped+1, 0, 4, 8)}, false},
+		"two skips":                                {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7), newOperation(false, 2*skipped, 0, 8, 8)}, false},
+		"second copy just above the first":         {[]history.Operation{put, first, overlapping, newOperation(false, skipped+9, 0, 7, 7)}, true},
+		"short skip without a first copy":          {[]history.Operation{put, small, newOperation(false, 9, 0, 7, 7)}, false},
+		"short skip of a prompt deletion":          {[]history.Operation{put, first, newOperation(true, skipped+9, 0, 7, 7)}, false},
+		"short skip of a put":                      {[]history.Operation{put, first, newOperation(true, skipped+9, 2, 3, 7)}, false},
+		"read between two copies":                  {[]history.Operation{put, first, overlapping, newOperation(false, skipped+5, 2, 3, 7), newOperation(false, skipped+9, 0, 7, 7)}, false},
+		"second copy that also explains the first": {[]history.Operation{put, newOperation(false, skipped, 0, 4, 4), overlapping, newOperation(false, skipped+9, 0, 7, 7)}, false},
+		"stale read after it":                      {[]history.Operation{put, newOperation(true, skipped, 0, 2, 6), newOperation(false, 1, 1, 7, 7)}, false},
 	} {
 		recorded, isLinearizable := new(history.History), true
 		for _, operation := range test.operations {

@@ -82,6 +82,7 @@ func (l *linearizer) rankRow(operation *row) rankedRow {
 func (l *linearizer) checkKey(operations []row) {
 	l.witnesses = l.witnesses[:0]
 	initialVersion, forceable := findInitialVersion(operations), l.listForceableDeletions(operations)
+	skipOrigins := listSkipOrigins(operations, initialVersion)
 	// isBelowSkip says that the sweep has passed a skip and no successful operation since, so that a conflict may name a skipped version.
 	isBelowSkip := false
 	for end := len(operations); end > 0; {
@@ -97,6 +98,10 @@ func (l *linearizer) checkKey(operations []row) {
 			return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second
 		})
 		isSkipped := version > lowerVersion+minForcedSkip && (isOwnSkip || len(forceable) > 0)
+		if !isSkipped && version > lowerVersion+1 && isOverlappingCopy(group, skipOrigins) {
+			isSkipped, isOwnSkip = true, true
+			forceable = slices.DeleteFunc(forceable, func(deletion row) bool { return deletion.Version == version })
+		}
 		isForced := isSkipped && !slices.ContainsFunc(group, func(operation row) bool {
 			return operation.IsOK() && (operation.IsWrite || operation.ValueDigest != 0)
 		})
@@ -118,6 +123,28 @@ func (l *linearizer) checkKey(operations []row) {
 
 // minForcedSkip is less than any client's forced deletion skips.
 const minForcedSkip = protocol.MaxForcedSkip / 8
+
+// listSkipOrigins returns each version after which the key skips more than minForcedSkip.
+func listSkipOrigins(operations []row, lowerVersion uint32) (origins []uint32) {
+	for index := range operations {
+		version := operations[index].Version
+		if version > lowerVersion+minForcedSkip {
+			origins = append(origins, lowerVersion)
+		}
+		lowerVersion = max(lowerVersion, version)
+	}
+	return origins
+}
+
+// isOverlappingCopy reports whether group has a slow or failed deletion whose copy can have been signed before an earlier forced deletion applied.
+// Both then skip from one version, so the second can end any distance above the first.
+func isOverlappingCopy(group []row, skipOrigins []uint32) bool {
+	version := group[0].Version
+	return slices.ContainsFunc(skipOrigins, func(origin uint32) bool { return origin < version && version-origin <= protocol.MaxForcedSkip }) &&
+		slices.ContainsFunc(group, func(operation row) bool {
+			return isDeletion(operation) && operation.GetOutcome() != history.OutcomeConflict && (!operation.IsOK() || operation.Returned-operation.Invoked >= time.Second)
+		})
+}
 
 func isDeletion(operation row) bool { return operation.IsWrite && operation.ValueDigest == 0 }
 
