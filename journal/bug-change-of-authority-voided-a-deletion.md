@@ -22,4 +22,4 @@
 
 **Cost.** One round to the members in each of those commands. Between the revocation and the repeated deletion's own 8 s, the provider can confirm the record. A thief's voided deletions fail the members' reads of those keys until the owner decides.
 
-The simulator's writers keep the first key after a policy has replaced it. Seed 110 of the forcing workload therefore reported a confirmed call behind a deletion that the policy had voided. Its checks now expect such a deletion only to fail the members' reads.
+The simulator's writers keep the first key after a policy has replaced it. Seed 110 of the forcing workload therefore reported a confirmed call behind a deletion that the policy had voided. Its checks now expect f + 1 members to keep such a deletion and to refuse its key. The first version skipped those checks for every deletion once a policy was final, which an independent, model-run check found too weak.

@@ -14,6 +14,8 @@
 | Taking the size of the peer that sent the deletion | A faulty one could make a migration drop confirmed writes, or make the member accuse an honest server |
 | Peers' claims without the member's own floor | After a plain restart, f faulty peers and f that lag would suffice |
 
+**A wrong first version** used only the peers' latest summaries, for as long as the member stayed suspended. When a second member lost its disk later, its empty log lowered the first one's size below a confirmed head. 24 seeds of the model passed, and several of 300 failed. The first summary of each peer now also bounds the size.
+
 **Tests.** `withheld_sizes_test.go`, and `TestDeletionModel`.
 
 **Cost.** A member of the fourth release cannot decode an upgraded peer's summary while a deletion or policy is overdue.

@@ -3,6 +3,7 @@ package audit_test
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -45,10 +46,11 @@ type deletionModel struct {
 	// targetedRecords has every record for which some member was given a valid deletion.
 	targetedRecords map[protocol.Hash]bool
 	policy          *protocol.SignedPolicy
-	cosignedSizes   map[*member]uint64
-	// dueBlockCounts counts the blocks for which each member has offered the deletion of censoredKey since its start.
-	dueBlockCounts  map[*member]int
-	hasPostedPolicy bool
+	// lostSizes has what each member had cosigned when it last lost its disk.
+	cosignedSizes, lostSizes map[*member]uint64
+	// offerBlockCounts counts the blocks for which each member has offered each deletion.
+	offerBlockCounts map[*member]map[protocol.Write]int
+	hasPostedPolicy  bool
 }
 
 type acknowledgedDeletion struct {
@@ -62,7 +64,7 @@ func TestDeletionModel(t *testing.T) {
 			d := &deletionModel{
 				cluster: newFormat2Cluster(t), random: rand.New(rand.NewPCG(seed, 0)), isCensoring: seed%2 == 1, censoredKey: "p1/key",
 				signers: map[string]string{"p0": "p0", "p1": "p1", "p2": "p2", "p3": "p3"}, acknowledged: map[string]acknowledgedDeletion{},
-				targetedRecords: map[protocol.Hash]bool{}, cosignedSizes: map[*member]uint64{}, dueBlockCounts: map[*member]int{},
+				targetedRecords: map[protocol.Hash]bool{}, cosignedSizes: map[*member]uint64{}, lostSizes: map[*member]uint64{}, offerBlockCounts: map[*member]map[protocol.Write]int{},
 			}
 			for block := range modelFaultBlocks {
 				if seed%8 == 6 && block == 5 {
@@ -104,7 +106,7 @@ func (d *deletionModel) drawAction() {
 	case action == 14 && d.getHeight() < modelFaultBlocks:
 		for _, index := range d.random.Perm(4)[d.random.IntN(4):] {
 			m := d.members[index]
-			m.disk, m.log = map[string][]byte{}, new(memoryLog)
+			m.disk, m.log, d.lostSizes[m] = map[string][]byte{}, new(memoryLog), d.cosignedSizes[m]
 			d.restartMember(m)
 			for range 3 {
 				d.runBlock()
@@ -146,7 +148,11 @@ func (d *deletionModel) replaceSigner(name string) {
 		d.signers[name] = fmt.Sprint("key", d.getHeight())
 		value = new(protocoltest.NewKey(d.signers[name]).Public())[:]
 	}
-	d.server.AppendWrite(d.server.NewWrite("owner", protocol.RegistrationPrefix+name, value))
+	registration := d.server.NewWrite("owner", protocol.RegistrationPrefix+name, value)
+	if d.policy != nil {
+		d.server.SignWrite(registration, protocoltest.NewKey("online1"))
+	}
+	d.server.AppendWrite(registration)
 	d.advanceTime(1)
 }
 
@@ -200,7 +206,6 @@ func (d *deletionModel) floodDuringOutage() {
 // restartMember gives m the faulty member's claims before any other summary.
 func (d *deletionModel) restartMember(m *member) {
 	d.startMember(m)
-	d.dueBlockCounts[m] = 0
 	m.core.UpdateLedger(audit.LedgerUpdate{TipHeight: d.getHeight(), FinalHeight: d.finalHeight, Tip: d.getState(d.getHeight()), Final: d.getState(d.finalHeight)})
 	if m != d.members[3] && m.log.status.Size == d.server.Size() {
 		d.sendFalseSummary(m)
@@ -212,6 +217,9 @@ func (d *deletionModel) sendFalseSummary(m *member) {
 	forged := d.signForcedDeletion("owner", protocol.RegistrationPrefix+"p2", 1000)
 	d.server.SignWrite(forged, d.members[3].key)
 	summary := &audit.Summary{LastHead: protocol.TreeHead{Size: []uint64{1, 1 << 47}[d.random.IntN(2)]}, Deletions: append(slices.Clone(d.lateDeletions), *forged)}
+	if d.cosignedSizes[m] == d.lostSizes[m] { // A lost disk and a peer that understates its head are two faults.
+		summary.LastHead.Size = 1 << 47
+	}
 	for _, deletion := range summary.Deletions {
 		summary.Backlog = append(summary.Backlog, audit.HeldDeletion{Write: deletion, RecordVersion: d.server.Records[deletion.Key].Version})
 	}
@@ -259,16 +267,18 @@ func (d *deletionModel) runBlock() {
 
 func (d *deletionModel) checkCosignature(index int, m *member) {
 	cosignature, _ := m.core.Cosign()
-	isCensored := func(deletion protocol.Write) bool { return deletion.Key == d.censoredKey && d.isValid(&deletion) }
-	if d.dueBlockCounts[m]++; !slices.ContainsFunc(m.core.ListForcedDeletions(), isCensored) || !d.isCensoring {
-		d.dueBlockCounts[m] = 0
+	blockCounts, maxBlockCount := map[protocol.Write]int{}, 0
+	for _, deletion := range m.core.ListForcedDeletions() {
+		blockCounts[deletion] = d.offerBlockCounts[m][deletion] + 1
+		maxBlockCount = max(maxBlockCount, blockCounts[deletion])
 	}
+	d.offerBlockCounts[m] = blockCounts
 	if cosignature == nil {
 		return
 	}
 	d.cosignedSizes[m] = cosignature.Head.Size
-	if d.dueBlockCounts[m] > 2*modelDelayBlocks { // A second deletion of the key may have replaced a voided one.
-		d.failf("member %d cosigns although it has offered a deletion for %d blocks", index, d.dueBlockCounts[m])
+	if maxBlockCount > modelDelayBlocks {
+		d.failf("member %d cosigns although it has offered a deletion for %d blocks", index, maxBlockCount)
 	} else if d.policy != nil && d.server.Records[protocol.FormatPolicyKey(1)] == nil {
 		d.failf("member %d cosigns a log that lacks the final owner policy", index)
 	}
@@ -317,12 +327,17 @@ func (d *deletionModel) checkRecovery() {
 	}
 }
 
-// checkLastHeads requires that a member which states a size for a withheld deletion or policy has cosigned no larger head.
+// checkLastHeads requires that a member which states a size for a withheld deletion or policy has cosigned no larger head,
+// except one that it cosigned with a lost disk and that was never confirmed.
 func (d *deletionModel) checkLastHeads() {
 	for range 3 {
 		d.runBlock()
 	}
+	confirmedSize := slices.Sorted(maps.Values(d.cosignedSizes))[len(d.cosignedSizes)-3]
 	for index, m := range d.members {
+		if d.cosignedSizes[m] == d.lostSizes[m] {
+			d.cosignedSizes[m] = min(d.cosignedSizes[m], confirmedSize)
+		}
 		for _, held := range m.core.ListUnconfirmedDeletions() {
 			if held.WithheldSize > 0 && held.WithheldSize < d.cosignedSizes[m] {
 				d.failf("member %d states size %d for the deletion of key %q, but has cosigned size %d", index, held.WithheldSize, held.Key, d.cosignedSizes[m])

@@ -13,8 +13,9 @@ import (
 type withheldSizes struct {
 	// vouchedSize bounds what this node has cosigned or served with its present disk.
 	vouchedSize uint64
-	// byPeer has the latest summary of each peer, while this node has not cosigned.
-	byPeer map[protocol.PublicKey]*Summary
+	// first and latest have a summary of each peer, while this node has not cosigned. Only the first ones stand for
+	// its earlier disk, because a peer may since have lost its own or become faulty. The latest ones have the later confirmations.
+	first, latest map[protocol.PublicKey]*Summary
 }
 
 // addWithheldSizes completes summary. A node that has not taken over yet has vouched for nothing more than its disk shows.
@@ -38,13 +39,15 @@ func (c *Core) addWithheldSizes(summary *Summary) {
 }
 
 func (c *Core) receiveWithheldSizes(peer protocol.PublicKey, summary *Summary) {
+	w := &c.forced.withheld
 	if c.cosigner.latest != nil || c.final == nil {
-		clear(c.forced.withheld.byPeer)
+		w.first, w.latest = nil, nil
 		return
-	} else if c.forced.withheld.byPeer == nil {
-		c.forced.withheld.byPeer = map[protocol.PublicKey]*Summary{}
+	} else if w.first == nil {
+		w.first, w.latest = map[protocol.PublicKey]*Summary{}, map[protocol.PublicKey]*Summary{}
 	}
-	c.forced.withheld.byPeer[peer] = &Summary{LastHead: summary.LastHead, Deletions: summary.Deletions, WithheldSizes: summary.WithheldSizes, PolicyWithheldSize: summary.PolicyWithheldSize}
+	w.latest[peer] = &Summary{LastHead: summary.LastHead, Deletions: summary.Deletions, WithheldSizes: summary.WithheldSizes, PolicyWithheldSize: summary.PolicyWithheldSize}
+	w.first[peer] = cmp.Or(w.first[peer], w.latest[peer])
 	for _, held := range c.forced.offers.slots {
 		if size := c.boundDeletionSize(held, held.withheldSize); size < held.withheldSize {
 			held.withheldSize = size
@@ -76,11 +79,10 @@ func (c *Core) boundWithheldSize(size uint64, getClaim func(*Summary) uint64) ui
 		return size
 	}
 	bound := max(1, c.forced.withheld.vouchedSize, c.findConfirmedPrefixSize())
-	for _, configuration := range c.final.ListConfigurations() {
-		group := configuration.AggregatorGroups[0]
+	raiseBound := func(group protocol.AggregatorGroup, summaries map[protocol.PublicKey]*Summary) {
 		claims := slices.Repeat([]uint64{wire.MaxUint}, len(group))
 		for index, member := range group {
-			if summary := c.forced.withheld.byPeer[member.PublicKey]; summary != nil {
+			if summary := summaries[member.PublicKey]; summary != nil {
 				claims[index] = cmp.Or(getClaim(summary), summary.LastHead.Size)
 			} else if member.PublicKey == c.self {
 				claims[index] = 0
@@ -88,6 +90,12 @@ func (c *Core) boundWithheldSize(size uint64, getClaim func(*Summary) uint64) ui
 		}
 		slices.Sort(claims)
 		bound = max(bound, claims[group.Quorum()-1])
+	}
+	for _, configuration := range c.final.ListConfigurations() {
+		raiseBound(configuration.AggregatorGroups[0], c.forced.withheld.latest)
+		if group, _, found := configuration.FindAggregator(c.self); found && group == 0 {
+			raiseBound(configuration.AggregatorGroups[0], c.forced.withheld.first)
+		}
 	}
 	return min(size, bound)
 }

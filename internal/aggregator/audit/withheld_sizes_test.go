@@ -67,3 +67,25 @@ func TestPeersCannotLowerTheWithheldSizeBelowTheMembersOwnDisk(t *testing.T) {
 		t.Errorf("the deletions are %+v; expected one with a size of at least %d", held, cosignedSize)
 	}
 }
+
+// Member 3 has stopped early, so members 0 to 2 have confirmed more than it knows. Member 1 loses its disk after member 0 has recovered.
+func TestLaterDiskLossOfAPeerDoesNotLowerTheWithheldSize(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.forceAtAll(c.signForcedDeletion("owner", "_publishers/p0", 1000))
+	c.runCosignedBlocks(2, true)
+	c.startMember(c.members[3])
+	c.runCosignedBlocks(10, true)
+	confirmedSize := c.members[0].core.GetLastCosignature().Head.Size
+	for _, m := range c.members[1:3] { // They forget the cosignatures.
+		c.startMember(m)
+	}
+	c.runCosignedBlocks(2, true)
+	for _, m := range c.members[:2] {
+		m.disk, m.log = map[string][]byte{}, new(memoryLog)
+		c.startMember(m)
+		c.runCosignedBlocks(4, true)
+	}
+	if held := c.members[0].core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize < confirmedSize {
+		t.Errorf("the deletions are %+v; expected one with at least the confirmed size %d", held, confirmedSize)
+	}
+}

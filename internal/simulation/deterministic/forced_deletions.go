@@ -72,6 +72,10 @@ type deleter struct {
 	isAsking bool
 	// acknowledged are the deletions that 2f+1 members have acknowledged.
 	acknowledged []acknowledgedDeletion
+	// hasVoidedTombstone says that the key has been deleted since an aggregator saw an owner policy, which ends every voided deletion.
+	hasVoidedTombstone bool
+	// versionBeforePolicy is the highest that a confirmed call had shown before any aggregator saw an owner policy.
+	versionBeforePolicy uint64
 	// serverCores has one for each start of a replica.
 	serverCores  map[any]*forcing.Core
 	checkedCount int
@@ -83,6 +87,21 @@ type deleter struct {
 }
 
 type acknowledgedDeletion struct{ version, timeMillis uint64 }
+
+// isVoided reports whether an owner policy became final before any confirmed call showed deletion as applied.
+func (d *deleter) isVoided(deletion acknowledgedDeletion) bool {
+	return d.world.isFirstKeyReplaced() && deletion.version > d.versionBeforePolicy
+}
+
+// countHolders counts the running aggregators that hold deletion.
+func (d *deleter) countHolders(deletion acknowledgedDeletion) (count int) {
+	for _, a := range d.world.aggregators {
+		if a.isRunning && slices.ContainsFunc(a.core.ListUnconfirmedDeletions(), func(held protocol.PendingDeletion) bool { return held.Version == deletion.version }) {
+			count++
+		}
+	}
+	return count
+}
 
 func addDeleter(w *world) *deleter {
 	d := &deleter{world: w, serverCores: map[any]*forcing.Core{}, appliedVersions: map[protocol.OperationID]uint64{}}
@@ -274,15 +293,20 @@ func (d *deleter) checkAppliedOnce() {
 	}
 }
 
-func (d *deleter) check() {
-	w, mode := d.world, d.world.plan.forcing
-	d.checkAppliedOnce()
+func (d *deleter) checkConfirmedCalls() {
+	w := d.world
+	if record := w.main.getRecord(); record != nil && record.Tombstone && w.isFirstKeyReplaced() {
+		d.hasVoidedTombstone = true
+	}
 	for ; d.checkedCount < len(w.confirmedOperations); d.checkedCount++ {
 		confirmed := w.confirmedOperations[d.checkedCount]
+		if !w.isFirstKeyReplaced() {
+			d.versionBeforePolicy = max(d.versionBeforePolicy, confirmed.version)
+		}
 		for _, deletion := range d.acknowledged {
 			switch {
 			case confirmed.startMillis <= deletion.timeMillis+forcedDelayMillis || w.faults.lostAggregator != nil:
-			case w.isFirstKeyReplaced(): // The deletion is voided, which only reads from the members show.
+			case d.isVoided(deletion): // The members must keep it and refuse its key, which findMissingDeletion and checkMemberRead require.
 			case confirmed.isRead && !confirmed.servesWrite && confirmed.version < deletion.version:
 				w.failf(Confirmation, "a confirmed read of version %d started %d ms after 2f+1 members acknowledged its deletion", confirmed.version, confirmed.startMillis-deletion.timeMillis)
 			case w.main.getRecord().GetVersion() < deletion.version:
@@ -290,6 +314,12 @@ func (d *deleter) check() {
 			}
 		}
 	}
+}
+
+func (d *deleter) check() {
+	w, mode := d.world, d.world.plan.forcing
+	d.checkAppliedOnce()
+	d.checkConfirmedCalls()
 	isWithheld := slices.ContainsFunc(w.observer.finalVerdicts, func(verdict *protocol.Verdict) bool { return verdict.Reason == protocol.ReasonWriteWithheld })
 	switch {
 	case isWithheld && !mode.isCensoring():
@@ -304,10 +334,17 @@ func (d *deleter) check() {
 	d.hasEnded, d.hasDeletedEarly = w.faults.hasEnded, d.hasDeletedEarly || (w.getSlot() < w.plan.faultSlots/4 && w.main.getRecord() != nil)
 }
 
-// findMissingDeletion describes an acknowledged deletion that the log lacks, or returns "".
+// findMissingDeletion describes an acknowledged deletion that the log lacks, unless f+1 members keep it as voided, or returns "".
 func (d *deleter) findMissingDeletion() string {
-	if d != nil && len(d.acknowledged) > 0 && d.world.faults.lostAggregator == nil && !d.world.isFirstKeyReplaced() && d.world.main.getRecord().GetVersion() < d.acknowledged[len(d.acknowledged)-1].version {
+	if d == nil || len(d.acknowledged) == 0 || d.world.faults.lostAggregator != nil {
+		return ""
+	}
+	switch last, record := d.acknowledged[len(d.acknowledged)-1], d.world.main.getRecord(); {
+	case record.GetVersion() >= last.version:
+	case !d.isVoided(last):
 		return "the log lacks an acknowledged forced deletion"
+	case d.countHolders(last) <= groupSize-aggregatorQuorum && !d.hasVoidedTombstone:
+		return "the members have dropped a voided deletion whose key has had a value since"
 	}
 	return ""
 }
