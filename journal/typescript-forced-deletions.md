@@ -25,4 +25,4 @@ The model got four members, one of which lies, outages of the servers and longer
 - [A search was not woken](bug-typescript-search-is-not-woken.md).
 - A wrong lead: a copy applied after its deletion had failed. The model's log checked the registration's version, but not its signer.
 
-**Cost.** The bundle grew from 69.2 to about 74 KB gzipped, with this round's other fixes. The IndexedDB database has version 4, because an older tab cannot read an entry with a copy.
+**Cost.** In four alternating runs on 4 busy cores, the median of sequential puts in Node.js was 37 to 46 ms before and 38 to 49 ms after. Deletions took 35 to 51 and 36 to 48 ms, and 200 concurrent puts of one key 5.0 to 5.6 and 4.9 to 6.2 s. Three runs beside other work were worse for the port twice, by up to 60%. The bundle grew from 69.2 to about 74 KB gzipped, with this round's other fixes. The IndexedDB database has version 4, because an older tab cannot read an entry with a copy.

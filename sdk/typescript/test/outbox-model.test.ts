@@ -4,7 +4,8 @@ import { test } from "node:test";
 import { getStatus } from "../src/client/outbox/record.js";
 import type { Call } from "../src/client/policy.js";
 import type { KeyChange } from "../src/client/publisher.js";
-import type { Scope } from "../src/concurrency/scope.js";
+import { resendWrites } from "../src/client/resend.js";
+import { runDetached, type Scope } from "../src/concurrency/scope.js";
 import type { MemoryStore } from "../src/index.js";
 import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { expectFailure } from "./expected-failure.js";
@@ -351,7 +352,12 @@ test("the searches of several keys follow each other", (context) =>
     for (const status of tab.outbox.listRecords().map(getStatus).reverse())
       await runCall(reopened, 200, (call) => reopened.publisher.cancelWrite(call, status));
     for (const key of keys) provider.writeAsOtherClient(key);
-    assert.ok(await runCall(reopened, 30_000, (call) => resendPending(reopened, call, "demo/b")));
+    runDetached(resendWrites(reopened.context, reopened.outbox, reopened.sender, () => undefined));
+    await sleep(30_000);
+    assert.deepEqual(
+      reopened.outbox.listRecords().map(({ state }) => state),
+      Array(4).fill("failed"),
+    );
   }));
 
 test("the search for a retry fits a call on a slow link", (context) =>
@@ -438,6 +444,36 @@ test("canceled calls do not shed a call with a long timeout", (context) =>
     const kept = Array.from({ length: 5 }, () => runCall());
     await Promise.all([runCall(3500), runCall(3500), runCall(3500)]);
     assert.deepEqual(await Promise.all([...kept, runCall(), runCall(), runCall()]), Array(8).fill(true));
+  }));
+
+test("expected failure: calls that time out do not shed a call with a longer timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key } = openHealthyModel();
+    provider.writeDelayMs = 1000;
+    const runCall = (timeoutMs: number) => {
+      const controller = new AbortController();
+      void sleep(timeoutMs).then(() => controller.abort(new DOMException("", "TimeoutError")));
+      const apply = (scope: Scope) =>
+        tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value: Uint8Array.of(1) });
+      return isFulfilled(tab.scope.run(apply, { signal: controller.signal }));
+    };
+    await runCall(60_000);
+    for (const timeoutMs of [60_000, 60_000, 60_000, 60_000, 4000, 4000, 4000]) void runCall(timeoutMs);
+    await sleep(500);
+    const results = await Promise.all([runCall(60_000), runCall(60_000)]);
+    await expectFailure(() => assert.deepEqual(results, [true, true]));
+  }));
+
+test("a write whose receipt a later read confirms stays receipted in a successor", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key } = openHealthyModel();
+    provider.lacksQuorum = true;
+    const status = await tab.publisher.applyMutation({ scope: tab.scope, policy: "wait", isWrite: true }, { key, value: Uint8Array.of(1) });
+    provider.lacksQuorum = false;
+    assert.ok((await tab.sender.enforcePolicy({ scope: tab.scope, policy: "require", isWrite: true }, status)).confirmed);
+    Object.assign(provider, { generation: 1, keepsConfirmedWrites: true });
+    await tab.outbox.loadChanges();
+    assert.equal(getElement(tab.outbox.listRecords(), 0).state, "receipted");
   }));
 
 test("the backlog of a key ends with its cause if the calls have signals", (context) =>

@@ -17,8 +17,9 @@ import { isAwaitedByAnother } from "./outbox/chain.js";
 import { createWithdrawalError } from "./outbox/errors.js";
 import { isOwnHolder } from "./outbox/history.js";
 import type { Outbox } from "./outbox/outbox.js";
+import { recordConfirmations } from "./outbox/progress.js";
 import { signIfPossible, stopWrite } from "./outbox/queue.js";
-import { isActive, isUnresolved, type OwnWrite } from "./outbox/record.js";
+import { isActive, isSameReceipt, isUnresolved, type OwnWrite } from "./outbox/record.js";
 import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
 import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
 import { completeSharedWrite } from "./outbox/table.js";
@@ -145,8 +146,13 @@ export class Sender {
       const { holders, tickReceipt } = await this.#readConfirmed(call, [key]);
       const record = holders[0]?.write;
       const isCurrent = record?.operationId === operationId && record.version === status.version && record.valueHash === status.valueHash;
-      if (isCurrent || (await this.history.hasEntry(call.scope, tickReceipt.head, receipt))) return { ...status, confirmed: true };
-      throw new UnconfirmedError("unconfirmed", "the confirmed log lacks the entry of its receipt");
+      if (!isCurrent && !(await this.history.hasEntry(call.scope, tickReceipt.head, receipt)))
+        throw new UnconfirmedError("unconfirmed", "the confirmed log lacks the entry of its receipt");
+      // A successor log keeps the write only if its record says so.
+      const confirm = (outbox: Outbox) =>
+        recordConfirmations(outbox, (own) => isSameReceipt(own.receipt, receipt) && own.write.operationId === operationId);
+      await isFulfilled(call.scope.wait(this.outbox.commitEventually(confirm)));
+      return { ...status, confirmed: true };
     } catch (error) {
       throw new UnknownOutcomeError(status, error);
     }
