@@ -134,12 +134,13 @@ async function readAgreed(
       (await readAgreed(network, parent, configuration, page, budget)).map(({ record }) => record);
     await isFulfilled(learnPolicies(log, readPage));
   }
-  const agreed: AgreedRecord[] = [];
-  for (const [index, query] of queries.entries()) {
-    const { record, value } = await findAgreedRecord(log, agreeing, index, query.key);
-    const isNeeded = !!record && needsValue(query, record);
-    agreed.push({ query, record, isNeeded, value: isNeeded ? value : undefined });
-  }
+  const agreed = await Promise.all(
+    queries.map(async (query, index): Promise<AgreedRecord> => {
+      const { record, value } = await findAgreedRecord(log, agreeing, index, query.key);
+      const isNeeded = !!record && needsValue(query, record);
+      return { query, record, isNeeded, value: isNeeded ? value : undefined };
+    }),
+  );
   await fetchValues(network, parent, cosigners, agreed, budget);
   return agreed.map(({ query, record, value }) => ({
     item: { ...buildItem(query, record, value, { size: 0, root: ZERO_HASH }), confirmed: true, fromAggregators: true },
