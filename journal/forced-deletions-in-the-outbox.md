@@ -87,6 +87,23 @@ The model's checks were relaxed for these states, each of which is true: `supers
 
 `TestForcedCopyMutantsAreCaught` removes 25 parts of the rules in turn. The scenarios in `forced_test.go` catch all 25, and 2,000 seeds of the model alone catch 18. The deterministic simulator forces its deletions with this core against the real members and servers, but with one call that never ends. Restarts and migrations of the client are only in the model and the scenarios.
 
+The final core passes 56,000 further seeds with forcing, and the model without forcing passes 100,000.
+
+## On real processes
+
+An independent checker compared the calls of Go and Node.js clients with the log, in 6 runs with about 20,000 calls, a third of the writes deletions, and 169 forced entries. The faults were lost and delayed requests, refusals, stalls, killed nodes and clients, full disks, revocations and migrations. No operation applied twice, out of order, or after a definite error or a cancellation.
+
+Two runs with a migration reported a receipted write that no log listed. In the one that kept `later-writes.jsonl`, the migration had replayed that write from the members' last heads, which the old servers did not serve. The other was a deletion from the time of its migration, and was not examined.
+
+Deleting 20,000 keys with `delete --file`, on 4 cores shared with a devnet, in alternating runs:
+
+| Client | Seconds | Client's CPU seconds |
+| --- | --- | --- |
+| 0.4.0 | 13.6, 8.8, 9.0 | 8.3, 6.4, 6.5 |
+| This design | 26.0, 8.4, 9.2 | 15.8, 6.5, 6.6 |
+
+Around the first pair the machine was busy: the imports of both clients also took twice as long then.
+
 ## Exceptions that remain
 
 | Exception | Argument |
