@@ -10,6 +10,8 @@
 
 **Rejected.** A scan of the bucket at each start: a year of history is 2 million objects. So a group that nobody reads stays only with the aggregators, until a new server copies the history.
 
+An independent, model-run test of this fix showed that it failed behind the documented proxy, where an aggregator cannot identify a server and refuses whole groups. The server then takes the hashes from proofs (`TestHashGroupComesFromProofsIfItsRouteIsRefused`).
+
 **Remaining.** An object with wrong content is refused but not replaced; deleting it starts the repair. If the aggregators have lost the group too, the client's error names a migration, but `status` does not.
 
 **Test.** `TestLongOldViewsWorkAfterTheirHashesAreArchived` deletes the object before a server copies the history.

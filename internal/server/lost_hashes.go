@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // hashGroupTimeout allows an aggregator to read a group from its own bucket, and to send its 2 MiB.
@@ -24,10 +26,14 @@ func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	head, err := r.store.HeadAt((group + 1) * api.HashGroupEntries)
+	if err != nil {
+		return nil, err
+	}
 	_, members := r.listValueSources()
 	for _, index := range rand.Perm(len(members)) {
 		var content []byte
-		if content, err = r.requestHashGroup(members[index], group, root); err == nil {
+		if content, err = r.requestHashGroup(members[index], head, root); err == nil {
 			r.node.Logger.Warn("fetched log hashes that object storage has lost", "first_index", group*api.HashGroupEntries, "url", members[index].URL)
 			return content, nil
 		}
@@ -35,20 +41,22 @@ func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
 	return nil, fmt.Errorf("no aggregator has provided hash group %d; if none has it, have the owner run `tallyrod migrate`: %w", group, err)
 }
 
-func (r *replica) requestHashGroup(member protocol.Endpoint, group uint64, root protocol.Hash) (content []byte, err error) {
+func (r *replica) requestHashGroup(member protocol.Endpoint, head protocol.TreeHead, root protocol.Hash) (content []byte, err error) {
 	ctx, cancel := context.WithTimeout(r.ctx, hashGroupTimeout)
 	defer cancel()
-	var response api.HashGroup
-	if err := r.callValueSource(ctx, member, api.RouteHashGroup, &api.HashGroupRequest{Group: group}, &response); err != nil {
+	leaves, err := follow.Source(func(route string, request, response wire.Message) error {
+		return r.callValueSource(ctx, member, route, request, response)
+	}).FetchLastHashGroup(head)
+	if err != nil {
 		return nil, err
 	}
 	var subtree protocol.Frontier
-	for _, leaf := range response.Leaves {
+	for _, leaf := range leaves {
 		subtree.Append(leaf)
 		content = append(content, leaf[:]...)
 	}
 	if subtree.Size != api.HashGroupEntries || subtree.Head().Root != root {
-		return nil, fmt.Errorf("the %d hashes from %s do not have the root of group %d", subtree.Size, member.URL, group)
+		return nil, fmt.Errorf("the %d hashes from %s do not have the root of the group that ends at index %d", subtree.Size, member.URL, head.Size)
 	}
 	return content, nil
 }

@@ -85,6 +85,25 @@ func (source Source) fetchHashGroups(end uint64) []api.HashGroup {
 	return groups
 }
 
+// FetchLastHashGroup returns the unverified leaf hashes of the group with which head ends.
+// It takes them from proofs if source refuses the whole group, as behind a proxy that terminates TLS.
+func (source Source) FetchLastHashGroup(head protocol.TreeHead) ([]protocol.Hash, error) {
+	var group api.HashGroup
+	if source(api.RouteHashGroup, &api.HashGroupRequest{Group: head.Size/api.HashGroupEntries - 1}, &group) == nil {
+		return group.Leaves, nil
+	}
+	leaves := make([]protocol.Hash, api.HashGroupEntries)
+	var calls errgroup.Group
+	calls.SetLimit(proofsPerPage)
+	for offset := 0; offset < len(leaves); offset += leavesPerProof {
+		calls.Go(func() error {
+			_, err := source.fetchLeaves(head, head.Size-api.HashGroupEntries+uint64(offset), leaves[offset:min(len(leaves), offset+leavesPerProof)])
+			return err
+		})
+	}
+	return leaves, calls.Wait()
+}
+
 // fetchProvenHashes returns the last leaf hashes of head, which are all of one group.
 func (source Source) fetchProvenHashes(head protocol.TreeHead) (api.HashGroup, error) {
 	groupBegin := (head.Size - 1) / api.HashGroupEntries * api.HashGroupEntries
