@@ -1,0 +1,58 @@
+package routing
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+)
+
+// checkDialsDuringDelay raises the round trip of every replica for duration, while a connected session starts a read every interval.
+// It returns an error if the session opens more than maxDialCount further connections.
+func checkDialsDuringDelay(t *testing.T, roundTrip, duration, interval time.Duration, maxDialCount int64) (err error) {
+	runOnLink(t, 3, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.read(10)
+		if connectionCount, _ := n.countTraffic(); connectionCount != 1 {
+			n.t.Fatalf("the session has opened %d connections before the delay; expected 1", connectionCount)
+		}
+		n.changeLink(func(l *link) { l.roundTrip = roundTrip })
+		time.AfterFunc(duration, func() { n.changeLink(func(l *link) { l.roundTrip = time.Millisecond }) })
+		n.startReads(int(duration/interval), interval, func(_ time.Duration, err error) {
+			if err != nil {
+				n.t.Errorf("a delayed read returned %v", err)
+			}
+		})
+		if connectionCount, _ := n.countTraffic(); connectionCount-1 > maxDialCount {
+			err = fmt.Errorf("a round trip of %v caused %d dials; expected at most %d", roundTrip, connectionCount-1, maxDialCount)
+		}
+	})
+	return err
+}
+
+// One dial is allowed, because a silent replica may be dead.
+func TestStallOfEveryReplicaCausesAtMostOneDial(t *testing.T) {
+	testutil.ExpectFailure(t, checkDialsDuringDelay(t, 4*time.Second, 4*time.Second, 500*time.Millisecond, 1))
+}
+
+// In a flash crowd, the handshakes of such hedges take the capacity that would have served the reads.
+func TestSlowButLiveReplicaCausesNoDial(t *testing.T) {
+	testutil.RequireNoError(t, checkDialsDuringDelay(t, 100*time.Millisecond, 5*time.Second, time.Second, 0))
+	testutil.ExpectFailure(t, checkDialsDuringDelay(t, 300*time.Millisecond, 5*time.Second, time.Second, 0))
+}
+
+func TestCallReachesTheOnlyAvailableOfTwelveReplicas(t *testing.T) {
+	readBehind := func(unavailableCount int) (err error) {
+		runOnNetwork(t, 12, time.Millisecond, func(n *testNetwork) {
+			n.read(1)
+			for _, replica := range n.replicas[:unavailableCount] {
+				replica.status.Store(http.StatusServiceUnavailable)
+			}
+			_, err = n.sendRequest(Request{})
+		})
+		return err
+	}
+	testutil.RequireNoError(t, readBehind(3))
+	testutil.ExpectFailure(t, readBehind(11))
+}
