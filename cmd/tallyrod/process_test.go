@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -79,7 +81,11 @@ type backgroundProcess struct {
 // startProcess copies the process's standard error to the test's log, and kills it when the test ends.
 func (d *testDirectory) startProcess(arguments string) *backgroundProcess {
 	d.Helper()
-	command := d.newCommand(arguments)
+	return d.startCommand(d.newCommand(arguments))
+}
+
+func (d *testDirectory) startCommand(command *exec.Cmd) *backgroundProcess {
+	d.Helper()
 	command.Stderr = d.Output()
 	stdout, err := command.StdoutPipe()
 	if err == nil {
@@ -103,15 +109,25 @@ func (p *backgroundProcess) readResult(result any) {
 // stopWith sends signal and returns the exit code.
 func (p *backgroundProcess) stopWith(signal syscall.Signal) int {
 	_ = p.Process.Signal(signal)
+	defer time.AfterFunc(commandTimeout, func() { _ = p.Process.Kill() }).Stop()
 	return getExitCode(p.Wait())
 }
 
 // startDevnet returns once a devnet in the working directory is ready.
 func (d *testDirectory) startDevnet(flags string) (*backgroundProcess, []nodeSummary) {
 	d.Helper()
-	process := d.startProcess("devnet --json --directory " + d.path + " " + flags)
+	command := d.newCommand("devnet --json --directory " + d.path + " " + flags)
+	var isReady atomic.Bool
+	command.Cancel = func() error { // commandTimeout bounds the start and each later command, but not their sum.
+		if isReady.Load() {
+			return os.ErrProcessDone
+		}
+		return command.Process.Kill()
+	}
+	process := d.startCommand(command)
 	var ready struct{ Nodes []nodeSummary }
 	process.readResult(&ready)
+	isReady.Store(true)
 	return process, ready.Nodes
 }
 

@@ -46,6 +46,7 @@ func checkFormatUpgrade(d *testDirectory) {
 
 	c.describeSuccessor()
 	c.startSuccessor("")
+	c.expectItem(c.openClient("client.yaml", client.Options{}), "demo/running", 2, "format 2") // It waits for the successor's nodes to start.
 	d.runWithCode(0, "migrated", "put demo/running --wait saved")
 	d.expectContains(d.runCommand("upgrade --config owner.yaml --yes"), "already has entry format 2")
 }

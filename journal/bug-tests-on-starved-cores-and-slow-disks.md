@@ -1,0 +1,32 @@
+# Tests that fail on starved cores or a slow disk
+
+**Found by** the checks in [checks-before-0.4.md](checks-before-0.4.md).
+
+**Method.** Several copies of a test shared one core. A slow disk was `strace -f --seccomp-bpf -e trace=fsync,fdatasync -e inject=fsync,fdatasync:delay_enter=300000`, which delays only the test's own syncs. The machine was busy too.
+
+## Causes that are fixed
+
+| Test | Cause | Fix |
+| --- | --- | --- |
+| `TestDataOfTheThirdReleaseOpens`, 2 of 2 runs with syncs of 300 ms | The test's `devnet` was started like any command, and so was killed after the 2 minutes of `commandTimeout`. Every test with `startDevnet` had that limit on its whole duration | The timeout bounds the devnet's start and stop, and each command as before |
+| The same, at its last step | It ran a `put` as soon as it had started the successor's processes. With those syncs a server takes 11 s to listen | It reads a migrated record first. That was run only on a normal disk |
+| `TestSimulateScoresCombinedCheats/convicted` | A write that stayed pending kept the drain from ending | [The drain](bug-drain-never-ends-on-a-convicted-log.md) |
+| The same | On a convicted log, the block that closes an epoch decides it. The lying aggregator began its reports one block before the window's end, after its bundles, and so was often too late. This is from reading | On a convicted log it sends each kind at every height until a validator accepts one |
+
+The first looked like a crash, since the last error was "connection refused" from a server. No node had logged an error, and an aggregator's log ended 120 s after its start. The output of the original failure is lost, so its cause may have been another.
+
+## Tests that need more CPU or faster syncs
+
+No wrong answer or lost write was seen in any of these. Their limits are unchanged.
+
+| Test | Condition | What happens |
+| --- | --- | --- |
+| The scenario of `TestLongSavedWritesOutliveAHiddenRollbackWithoutReceipts` | Copies on one core: 0 of 1, 1 of 2 and 3 of 3 failed | Its load takes 5.7 s of CPU time in 6 s. With half a core, calls queue beyond their 10 s, and `completion` fails. The late verdict did not recur. In a traced aggregator no ledger update took over about 1 s |
+| `TestMigrationAddsAPolicyThatTheProviderNeverStored` | 1 of 4 copies on one core | A run takes 60 s of CPU time in 4 minutes. The leader's commits took 1.4 s, against an election timeout of 300 ms, so followers gave it up again and again, and a `put` timed out |
+| `TestLoadAndCheck` | Once, beside another cluster on two cores | Calls took 5 s, and one write ended in a conflict, which the test forbids. Probably a forced deletion of its own client ended it |
+| `TestDemoConvictsAndItsFilesVerifyOffline`, `TestChangesAreNotDelayedByShortPagesOfTheProvider` | Every tenth sync of a thread takes 1.5 s | The demo completes 901 of 1,540 operations, and the other does not save its 5,120 writes in 2 minutes |
+| `TestOldDiskCatchesUpWithoutALostObject`, `TestLargeConditionalAndMultiKeyReads` | The same | They call one replica directly. It answers that it is catching up, or leaves requests to the others, and the test does not retry. An SDK would ask another replica |
+
+With those stalls, all 52 short tests of `internal/aggregator` passed. Only 24 tests each of `cmd/tallyrod` and `internal/server` ended within the time allowed, so the list is incomplete. [The pruning test](bug-pruning-test-on-starved-cores.md) was not examined again.
+
+**Cost.** None.
