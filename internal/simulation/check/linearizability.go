@@ -94,9 +94,7 @@ func (l *linearizer) checkKey(operations []row) {
 		if end = start; end > 0 {
 			lowerVersion = max(lowerVersion, operations[end-1].Version)
 		}
-		isOwnSkip := slices.ContainsFunc(group, func(operation row) bool {
-			return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second
-		})
+		isOwnSkip := slices.ContainsFunc(group, isSlowSuccessfulDeletion)
 		isSkipped := version > lowerVersion+minForcedSkip && (isOwnSkip || len(forceable) > 0)
 		if !isSkipped && version > lowerVersion+1 && isOverlappingCopy(group, skipOrigins) {
 			isSkipped, isOwnSkip = true, true
@@ -142,8 +140,13 @@ func isOverlappingCopy(group []row, skipOrigins []uint32) bool {
 	version := group[0].Version
 	return slices.ContainsFunc(skipOrigins, func(origin uint32) bool { return origin < version && version-origin <= protocol.MaxForcedSkip }) &&
 		slices.ContainsFunc(group, func(operation row) bool {
-			return isDeletion(operation) && operation.GetOutcome() != history.OutcomeConflict && (!operation.IsOK() || operation.Returned-operation.Invoked >= time.Second)
+			return isSlowSuccessfulDeletion(operation) || (isDeletion(operation) && !operation.IsOK() && operation.GetOutcome() != history.OutcomeConflict)
 		})
+}
+
+// isSlowSuccessfulDeletion reports whether operation took long enough to have been forced.
+func isSlowSuccessfulDeletion(operation row) bool {
+	return isDeletion(operation) && operation.IsOK() && operation.Returned-operation.Invoked >= time.Second
 }
 
 func isDeletion(operation row) bool { return operation.IsWrite && operation.ValueDigest == 0 }
