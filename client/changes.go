@@ -30,6 +30,8 @@ type ChangeCursor struct {
 type changePage struct {
 	changes []LoggedWrite
 	end     protocol.Frontier
+	// duration is that of the attempt that fetched the page.
+	duration time.Duration
 }
 
 // VisitChanges reads the confirmed log from cursor to its current end. For each page it calls visit with the writes whose keys
@@ -51,12 +53,17 @@ func (c *Client) VisitChanges(ctx context.Context, cursor ChangeCursor, prefix s
 	for start := (protocol.Frontier{Size: cursor.Size, Hashes: cursor.Hashes}); start.Size < log.head.Size; {
 		log.prefersAggregators = providerExcess > 0
 		requestTime := time.Now()
-		page, err := callRetainingNode(ctx, log, func(ctx context.Context, node *routing.Node) (changePage, error) {
-			if start.Size == 0 {
-				return log.fetchEnd(ctx, node)
+		source, first := log, start // An attempt may outlast its call.
+		page, err := callRetainingNode(ctx, source, func(ctx context.Context, node *routing.Node) (changePage, error) {
+			if first.Size == 0 {
+				return source.fetchEnd(ctx, node)
 			}
-			return log.fetchChanges(ctx, node, start.Clone(), prefix)
+			attemptTime := time.Now()
+			page, err := source.fetchChanges(ctx, node, first.Clone(), prefix)
+			page.duration = time.Since(attemptTime)
+			return page, err
 		})
+		log.transferTime = page.duration.Truncate(time.Second) // A slow link then carries copies only of the first page.
 		if log.prefersAggregators {
 			providerExcess -= time.Since(requestTime)
 		} else {

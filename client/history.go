@@ -60,6 +60,8 @@ type confirmedLog struct {
 	head protocol.TreeHead
 	// prefersAggregators asks them before the provider, which is otherwise first because it is paid to serve.
 	prefersAggregators bool
+	// transferTime is how much longer than usual a response may take before another node is asked too.
+	transferTime time.Duration
 }
 
 // readConfirmedLog reads the record of key. It ignores the client's policy and fallback, because only the provider's confirmed answer has a head.
@@ -143,13 +145,17 @@ func callRetainingNode[T any](ctx context.Context, log confirmedLog, attempt fun
 	if log.prefersAggregators {
 		nodes = slices.Concat(aggregators, servers)
 	}
-	result, err := routing.Call[T]{Nodes: nodes, RoundTrip: &log.network.roundTrip, Attempt: func(ctx context.Context, node *routing.Node) (T, error) {
-		result, err := attempt(ctx, node)
-		if protocol.HasCode(err, protocol.CodePruned) {
-			pruned.Store(node, true)
-		}
-		return result, err
-	}}.GetFirst(callCtx)
+	result, err := routing.Call[T]{
+		Nodes: nodes, RoundTrip: &log.network.roundTrip, Hold: log.transferTime,
+		WitnessCount: log.getWitnessCount() + 1, IsSameParty: func(node *routing.Node) bool { return slices.Contains(servers, node) },
+		Attempt: func(ctx context.Context, node *routing.Node) (T, error) {
+			result, err := attempt(ctx, node)
+			if protocol.HasCode(err, protocol.CodePruned) {
+				pruned.Store(node, true)
+			}
+			return result, err
+		},
+	}.GetFirst(callCtx)
 	countPruned := func(nodes []*routing.Node) (count int) {
 		for _, node := range nodes {
 			if _, found := pruned.Load(node); found {
@@ -160,6 +166,8 @@ func callRetainingNode[T any](ctx context.Context, log confirmedLog, attempt fun
 	}
 	if err != nil && ctx.Err() == nil && countPruned(servers) > 0 && 3*countPruned(aggregators) > len(aggregators) {
 		err = ErrNotRetained
+	} else if protocol.HasCode(err, protocol.CodePruned) {
+		err = fmt.Errorf("%w: the nodes that may retain the entry have not answered; another says: %s", ErrUnavailable, err.Error())
 	}
 	return result, err
 }

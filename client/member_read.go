@@ -202,8 +202,11 @@ func (n *Network) fetchMemberValues(ctx context.Context, members []*routing.Node
 		request.Queries = append(request.Queries, protocol.KeyQuery{Key: agreed.Record.Key})
 	}
 	encoded := wire.Encode(request)
+	var lackingCount atomic.Int64
 	values, err := routing.Call[map[*protocol.MemberRecord]protocol.Bytes]{
-		Nodes: routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip, WitnessCount: (len(members)-1)/3 + 1,
+		// After a quorum's answers, the member that still sends may be faulty. The caller repeats the whole read.
+		IsFatal: func(error) bool { return int(lackingCount.Load()) >= len(members)-(len(members)-1)/3 },
+		Nodes:   routing.OrderNodes(members, rand.Uint32()), RoundTrip: &n.roundTrip, WitnessCount: (len(members)-1)/3 + 1,
 		Attempt: func(ctx context.Context, member *routing.Node) (map[*protocol.MemberRecord]protocol.Bytes, error) {
 			var response protocol.MemberReadResponse
 			if err := member.CallWire(ctx, protocol.RouteMemberRead, encoded, &response); err != nil {
@@ -216,6 +219,7 @@ func (n *Network) fetchMemberValues(ctx context.Context, members []*routing.Node
 				}
 			}
 			if len(values) == 0 {
+				lackingCount.Add(1)
 				return nil, routing.MarkFinal(fmt.Errorf("the aggregator lacks the value of key %q version %d", missing[0].Record.Key, missing[0].Record.Version))
 			}
 			return values, nil

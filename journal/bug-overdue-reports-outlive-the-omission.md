@@ -15,6 +15,6 @@
 
 **Fix.** Following cannot raise the largest count among honest members, so that count is at most the number of blocks in which an honest member saw an omission itself. A follower counts the reports that it has sent, because two followers would overtake each other by those in flight. Reports that the ledger can no longer take are forgotten.
 
-**Test.** `TestEndedOmissionAndFalseReportsOnlyDelayAVerdict`, for both variants, and the seed in `TestKnownFailingSeeds`.
+**Test.** `TestEndedOmissionAndFalseReportsOnlyDelayAVerdict`, for both variants. The seed passed with the fix and failed without it, until later changes shifted its schedule.
 
 **Cost.** A follower reaches the deadline at least one block after the members that it follows. Its grace period already put it 5 behind.

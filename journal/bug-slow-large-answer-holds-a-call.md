@@ -19,4 +19,8 @@ The commands' other downloads use `mirror.Failover` or `follow.Transfer`, which 
 
 **Tests.** `TestSlowLargeAnswersDoNotHoldACall`, where each case took 8 min 23 s of virtual time and now takes 1.2 to 11 s, `TestSlowLinkCarriesOnlyTheCopiesOfWitnesses`, `TestValidatorWithAnEndlessPageDoesNotHoldARead` and `slow-answer.test.ts`.
 
+**A bug of the first fix.** An independent, model-run test found that `watch` could not resume on a link of 2 Mbit/s from entries that only the servers retain. The download was now late by its age, so the refusals of the four aggregators, a majority of seven, ended the call with "not retained". All three servers had also been sending the page.
+An attempt that keeps moving a large response now outlasts any refusals, and the servers count as one party, of which one sends at a time. Later pages may take as long as the previous one. If no server has answered, the aggregators' refusals give `ErrUnavailable`, which a silent bucket had also turned into "not retained".
+`TestRefusalsOfMostNodesDoNotEndADownload` and `TestHistoryIsUnavailableWhileOnlyTheAggregatorsAnswer` show both. A faulty node can therefore hold a call for entries that every honest one has pruned.
+
 **Cost.** A download from the auditors that needs over 1 s shares its link with up to f further copies. With 4 aggregators, a large fallback read on a slow link takes up to twice as long. Reads and writes at the provider are unchanged, and so is [its padding](bug-padded-response-timeout.md).

@@ -30,6 +30,8 @@ type Call[T any] struct {
 	// WitnessCount, if set, bounds the nodes that are tried in the first maxBusyWait while none has answered, and those that send a large response at once.
 	// So many include an honest one, and each further one would add to an overload.
 	WitnessCount int
+	// IsSameParty, if set, selects nodes that may all be faulty together. None of them gets a copy of a response that another is sending.
+	IsSameParty func(*Node) bool
 	// ReplacesSlowNodes marks and hedges the nodes that take three times as long as most of those needed, and at least
 	// two hedge delays more. A lower threshold marks healthy aggregators during a boundary (journal/aggregator-overload.md).
 	ReplacesSlowNodes bool
@@ -64,6 +66,7 @@ func (c Call[T]) Run(ctx context.Context) ([]T, error) {
 	r.schedule = schedule{
 		replicas: c.replicas, roundTrip: c.RoundTrip, neededCount: max(c.NeededCount, 1), hold: c.Hold, hedgesToAll: c.HedgesToAll, witnessCount: c.WitnessCount, replacesSlowNodes: c.ReplacesSlowNodes,
 		fixedHedgeDelay: c.HedgeDelay, maxHedgeDelay: c.MaxHedgeDelay, canEndEarly: c.IsSufficient != nil, startedAt: ReadUptime(), slowAt: never,
+		isSameParty: c.IsSameParty,
 	}
 	for _, node := range c.Nodes {
 		r.schedule.targets = append(r.schedule.targets, &target{node: node})

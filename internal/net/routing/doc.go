@@ -23,7 +23,8 @@
 //   - Order of nodes: Rendezvous hashing of each URL with a seed that the client stores. A client stays with the replica that answered it
 //     last, and leaves one whose response failed verification. A node that is silent or answers 5xx comes last, and is probed every 500 ms.
 //   - Refusal: a status below 500 other than 429: That node is not asked again in this call, and the next one is. The call fails with the
-//     most frequent status once too few nodes remain, or 2 s after more than half have refused and all were tried.
+//     most frequent status once too few nodes remain, or 2 s after more than half have refused and all were tried, unless a large
+//     response is still arriving.
 //   - 429 with a retry time: The node is alive. It is asked again after that time, counted up to 2 s, plus up to half. For 4 s a read or
 //     write goes only to connected replicas.
 //   - Concurrency: Each 429 lowers the client's limit of concurrent reads, or of writes, by one, down to 1. A refused call keeps its slot,

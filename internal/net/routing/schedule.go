@@ -61,6 +61,7 @@ type schedule struct {
 	neededCount, witnessCount                           int
 	hold, minHedgeDelay, maxHedgeDelay, fixedHedgeDelay time.Duration
 	hedgesToAll, replacesSlowNodes, canEndEarly         bool
+	isSameParty                                         func(*Node) bool // may be nil
 
 	targets                                   []*target
 	successCount, refusalCount, overloadCount int
@@ -83,8 +84,11 @@ type plan struct {
 
 // planNext keeps as many attempts running and not late as results are missing.
 func (s *schedule) planNext(now time.Duration) plan {
-	next, timelyCount := plan{wakeAt: never}, 0
+	next, timelyCount, transferCount := plan{wakeAt: never}, 0, 0
 	for index, running := range s.targets {
+		if s.isTransferring(running, now) {
+			transferCount, next.wakeAt = transferCount+1, min(next.wakeAt, s.getStallTime(running))
+		}
 		if next.isHedge = next.isHedge || running.isRunning; !running.isRunning || running.isLate {
 			continue
 		}
@@ -109,7 +113,7 @@ func (s *schedule) planNext(now time.Duration) plan {
 	if s.witnessCount > 0 && s.successCount+s.refusalCount == 0 && slices.Index(s.targets, candidate) >= s.witnessCount {
 		startAt = max(startAt, s.startedAt+maxBusyWait)
 	}
-	if s.refusalCount > (len(s.targets)-s.secondAttemptCount)/2 && timelyCount == 0 && !awaitsBudget && (candidate == nil || candidate.wasStarted) {
+	if s.refusalCount > (len(s.targets)-s.secondAttemptCount)/2 && timelyCount+transferCount == 0 && !awaitsBudget && (candidate == nil || candidate.wasStarted) {
 		if next.wakeAt = min(next.wakeAt, s.lastRefusalAt+refusalTimeout); now >= next.wakeAt {
 			return plan{err: s.selectError()}
 		}
@@ -163,6 +167,31 @@ func (s *schedule) isRunningAtWitnesses() bool {
 	return s.witnessCount > 0 && runningCount >= s.witnessCount
 }
 
+// getDelay returns how long running may move no byte.
+func (s *schedule) getDelay(running *target) time.Duration {
+	delay := max(s.roundTrip.getHedgeDelay(), s.minHedgeDelay) + s.hold
+	if roundTrip, _ := s.roundTrip.Get(); running.byteCount == 0 { // The delay has one round trip of the handshakes.
+		delay += (handshakeRoundTrips - 1) * roundTrip
+	}
+	return delay
+}
+
+// getStallTime returns when running has paused or is too slow, unless it makes progress.
+func (s *schedule) getStallTime(running *target) time.Duration {
+	return s.getDelay(running) + min(running.progressAt+getDrainTime(running.byteCount), running.sentAt+time.Duration(running.byteCount)*maxTimePerByte)
+}
+
+// isTransferring reports whether attempted is moving a large message. It may be late, but only by its age, and its node may be the only one with the answer.
+func (s *schedule) isTransferring(attempted *target, now time.Duration) bool {
+	return s.replicas == nil && s.fixedHedgeDelay == 0 && attempted.isRunning && attempted.byteCount > maxSmallTransferBytes && now < s.getStallTime(attempted)
+}
+
+// isPartyTransferring reports whether node is of the party of isSameParty, and a node of that is transferring.
+func (s *schedule) isPartyTransferring(node *Node, now time.Duration) bool {
+	return s.isSameParty != nil && s.isSameParty(node) &&
+		slices.ContainsFunc(s.targets, func(other *target) bool { return s.isSameParty(other.node) && s.isTransferring(other, now) })
+}
+
 // updateLateness returns when running is late unless it makes progress, and marks it and its node if that time has come.
 func (s *schedule) updateLateness(running *target, isInitial bool, now time.Duration) (lateAt time.Duration) {
 	if s.fixedHedgeDelay > 0 {
@@ -172,13 +201,9 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 		}
 		return lateAt
 	}
-	delay := max(s.roundTrip.getHedgeDelay(), s.minHedgeDelay) + s.hold
-	if roundTrip, _ := s.roundTrip.Get(); running.byteCount == 0 { // The delay has one round trip of the handshakes.
-		delay += (handshakeRoundTrips - 1) * roundTrip
-	}
-	lateAt = delay + min(running.progressAt+getDrainTime(running.byteCount), running.sentAt+time.Duration(running.byteCount)*maxTimePerByte)
+	lateAt = s.getStallTime(running)
 	if s.replicas == nil && !s.isRunningAtWitnesses() { // The delays double, so that a slow link carries few copies.
-		lateAt = min(lateAt, running.sentAt+delay+max(minTransferTime, running.sentAt-s.startedAt))
+		lateAt = min(lateAt, running.sentAt+s.getDelay(running)+max(minTransferTime, running.sentAt-s.startedAt))
 	}
 	if s.maxHedgeDelay > 0 { // It also applies to a node that keeps sending bytes.
 		lateAt = min(lateAt, running.sentAt+s.maxHedgeDelay)
@@ -204,7 +229,7 @@ func (s *schedule) updateLateness(running *target, isInitial bool, now time.Dura
 func (s *schedule) selectCandidate(now time.Duration, isHedge bool) (candidate *target, startAt time.Duration, awaitsBudget bool) {
 	startAt = never
 	for _, idle := range s.targets {
-		if idle.isRunning || idle.isFinished {
+		if idle.isRunning || idle.isFinished || s.isPartyTransferring(idle.node, now) {
 			continue
 		}
 		dialAt := s.replicas.getDialTime(idle, now, isHedge, false)

@@ -57,3 +57,24 @@ func TestSlowLinkCarriesOnlyTheCopiesOfWitnesses(t *testing.T) {
 		}
 	})
 }
+
+// Three servers have a page that takes 8 s on the client's link, and four aggregators have pruned it.
+func TestRefusalsOfMostNodesDoNotEndADownload(t *testing.T) {
+	runOnNetwork(t, 7, time.Millisecond, func(n *testNetwork) {
+		n.changeLink(func(l *link) { l.timePerByte, l.responseBytes = 4*time.Microsecond, 2<<20 })
+		nodes := OrderNodes(n.servers, 0)
+		isServer := func(node *Node) bool { return node == nodes[0] || slices.Contains(nodes[5:], node) }
+		for expectedCount, isSameParty := range map[int64]func(*Node) bool{1: isServer, 3: nil} {
+			_, earlierCount := n.countTraffic()
+			_, err := Call[[]byte]{Nodes: nodes, RoundTrip: newMeasuredRoundTrip(), IsSameParty: isSameParty, Attempt: func(ctx context.Context, node *Node) ([]byte, error) {
+				if !isServer(node) {
+					return nil, protocol.Errorf(protocol.CodePruned, "pruned")
+				}
+				return node.Call(ctx, protocol.RouteEntries, nil)
+			}}.GetFirst(n.t.Context())
+			if _, requestCount := n.countTraffic(); err != nil || requestCount-earlierCount != expectedCount {
+				t.Errorf("%d servers were asked, and the error is %v; expected %d and none", requestCount-earlierCount, err, expectedCount)
+			}
+		}
+	})
+}
