@@ -50,6 +50,11 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Unread tiles held memory beyond the byte limit](bug-unread-tile-requests.md)
 - Bug: [One signed view beyond the log stopped all servers without advice](bug-view-beyond-the-log.md)
 - Bug: [Withheld confirmations were not reported](bug-withheld-confirmations-unreported.md)
+- Bug: [One aggregator excludes every reported read](bug-one-member-excludes-every-read.md)
+- Bug: [An outage of the aggregators gives the provider the same time again](bug-outage-defers-a-withheld-log.md)
+- Bug: [Overdue reports go on after the omission has ended](bug-overdue-reports-outlive-the-omission.md)
+- Bug: [A restart leaves an omitted head without a verdict](bug-restart-forgets-another-branch.md)
+- Bug: [A client drops undelivered receipts once it knows of a violation](bug-violation-drops-receipts.md)
 
 ## Servers and replication
 
@@ -77,6 +82,15 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A lagging voter and an empty one both keep recovering](bug-two-recovering-voters.md)
 - Bug: [A snapshot was loaded without any check after 5 s](bug-unverified-snapshot.md)
 - Bug: [A restore during a slow replay split the log](bug-restore-during-a-slow-replay.md)
+- Bug: [A cold start waited for a voter that no longer existed](bug-cold-start-waits-for-a-replaced-voter.md)
+- Bug: [One dead server made restored voters unready](bug-dead-peer-makes-restored-voters-unready.md)
+- Bug: [A late page of the dead leader could split the log](bug-late-page-splits-the-log.md)
+- Bug: [One faulty aggregator kept servers with a bucket from starting](bug-old-view-blocks-a-cold-start.md)
+- Bug: [Two voters of an earlier history waited for the third to serve](bug-old-voters-wait-for-a-serving-one.md)
+- Bug: [An intact read replica marked its disk as corrupt](bug-replica-of-another-history-is-outvoted.md)
+- Bug: [Without aggregators, restarted servers gave their data to nobody](bug-restarted-servers-keep-their-data.md)
+- Bug: [Restored voters loaded nothing after two aggregators were rebuilt](bug-restore-needs-a-quorum-of-holders.md)
+- [What a restore of the voters cannot do](restore-limits.md)
 
 ## Load, overload and the network
 
@@ -136,6 +150,10 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Node.js rejected an honest response after a stall](bug-truncated-download-rejected.md)
 - Bug: [`verdicts` failed on a 1 Mbit/s link](bug-verdicts-on-slow-link.md)
 - Bug: [A withheld log overloads clients and aggregators (open)](bug-withheld-log-overload.md)
+- Bug: [Behind an edge, a bucket outage failed small reads](bug-bucket-outage-fails-small-reads.md)
+- Bug: [With distant aggregators, a forced deletion failed every held call](bug-distant-members-failed-every-call.md)
+- Bug: [One auditor's slow, large answer holds a call](bug-slow-large-answer-holds-a-call.md)
+- [Where the time goes at Woodvale's full size](time-budget.md)
 
 ## The ledger
 
@@ -152,6 +170,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Restarts with intact disks stopped all servers in a ledger outage](bug-site-restart-in-ledger-outage.md)
 - Bug: [A node that started during a ledger outage did not know its log](bug-start-during-ledger-outage.md)
 - Bug: [Restarted aggregators and voters did not serve during a ledger outage](bug-voters-stop-in-ledger-outage.md)
+- Bug: [Accepted ledger parameters make an honest provider unverified](bug-short-deadline-accuses-honest-provider.md)
+- Bug: [A validator understates its lag after a clock step or a pause](bug-status-lag-after-a-clock-step.md)
 
 ## Values and storage
 
@@ -204,6 +224,19 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Anonymous callers held memory that no limit counted](bug-uncounted-memory.md)
 - Bug: [Requests for an unlisted AWS region went to `us-east-1`](bug-unlisted-aws-region.md)
 - Bug: [A validator with a full disk hung and stayed ready](bug-validator-full-disk.md)
+- Bug: [Archived entries could not be read once their hashes were archived](bug-archived-entries-are-unreadable.md)
+- Bug: [Anonymous attestations could fill the aggregators' disks](bug-attestations-fill-disks.md)
+- Bug: [Early pruning filled the aggregators' disks, and they could not restart](bug-early-pruning-fills-disks.md)
+- Bug: [Full disks delayed a cheated epoch's verdict to 3 epochs](bug-full-disks-delay-a-cheated-epoch.md)
+- Bug: [`history` called retained versions pruned](bug-history-omits-retained-versions.md)
+- Bug: [The loss of the servers' bucket locked returning clients out](bug-lost-bucket-loses-log-hashes.md)
+- Bug: [An old checkpoint made every aggregator with a bucket exit](bug-old-checkpoint-stops-aggregators.md)
+- Bug: [A new aggregator copied old log hashes too slowly](bug-old-hashes-are-copied-too-slowly.md)
+- Bug: [Rebuilt aggregators lacked the saved state, so no export could be made](bug-rebuilt-aggregators-lack-the-saved-state.md)
+- Bug: [A restart of two aggregators stopped `saved` and verdicts for a time in proportion to the directory](bug-restart-stops-saved-and-verdicts.md)
+- Bug: [Aggregators that restarted with silent buckets stopped `saved` for 40 s](bug-silent-bucket-delays-saved.md)
+- [Freeing space within the reserve](freeing-space.md)
+- [Every lookup of a log hash has five results](lookups-of-log-hashes.md)
 
 ## Writes and the outbox
 
@@ -259,6 +292,13 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A write starved beside a faster writer of its key](bug-write-starves-beside-faster-writer.md)
 - Bug: [On a full disk, a pending write was dropped and a failed one applied](bug-write-state-on-full-disk.md)
 - Bug: [Overlapping writes of one key blocked, withdrew or overwrote others](bug-writes-share-a-request.md)
+- Bug: [`Close` did not end running calls](bug-close-leaves-calls-running.md)
+- Bug: [A conditional write got a conflict while the key had the expected version](bug-conflict-at-the-expected-version.md)
+- Bug: [Five documented guards were missing](bug-missing-input-guards.md)
+- Bug: [A relay with old progress records holds a saved write](bug-old-progress-holds-a-saved-write.md)
+- Bug: [Concurrent puts collapsed on the client's commit mutex](bug-puts-collapse-on-the-commit-mutex.md)
+- Bug: [The time in `ssh-agent` counted as a failure of the service](bug-signer-time-counts-as-outage.md)
+- Bug: [Two clients that put and deleted one key stalled it for 4 s at a time](bug-two-writers-stall-one-key.md)
 
 ## The TypeScript SDK
 
@@ -279,6 +319,18 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [One tab's large read starved while another tab polled](bug-tab-starves-on-store.md)
 - Bug: [Tabs of two releases overwrote each other's state, and eviction was silent](bug-tabs-of-two-releases.md)
 - Bug: [TypeScript's waitForWrite succeeded for an argument that is no status](bug-typescript-wait-for-no-status.md)
+- Bug: [Firefox at its quota stores a put without its value](bug-firefox-commits-part-of-an-update.md)
+- Bug: [TypeScript reports a put as pending on a full disk, and drops it](bug-full-disk-drops-pending-write.md)
+- Bug: [Node.js reads fail on a slow link with unusable IPv6](bug-node-fails-on-slow-dual-stack-link.md)
+- Bug: [A second tab hides the eviction of a pending write](bug-second-tab-hides-eviction.md)
+- Bug: [A second tab fails a waiting put with a conflict](bug-tab-fails-waiting-put.md)
+- Bug: [Arguments of the wrong type have no error code in TypeScript](bug-typescript-argument-types.md)
+- Bug: [No put of a large burst succeeds in TypeScript](bug-typescript-burst-of-puts.md)
+- Bug: [TypeScript forgets a conviction that only background work has seen](bug-typescript-forgets-conviction.md)
+- Bug: [A write that was returned as confirmed is superseded after a migration](bug-typescript-forgets-late-confirmation.md)
+- Bug: [A canceled write stays pending if two keys need a search](bug-typescript-search-is-not-woken.md)
+- Bug: [One invalid signature blocks a key in TypeScript](bug-typescript-stores-invalid-signature.md)
+- [Forced deletions in the TypeScript outbox](typescript-forced-deletions.md)
 
 ## Monitoring and operation
 
@@ -306,6 +358,11 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [`status` reported no problem while a node was not ready](bug-status-misses-unready-nodes.md)
 - Bug: [`status KEY` printed unconfirmed results by default](bug-status-weakens-default-policy.md)
 - Bug: [A receipt from `status` was never audited](bug-unaudited-status-receipt.md)
+- Bug: [Three reports omitted their cause](bug-commands-hide-causes.md)
+- Bug: [The dashboard opened another record than the one that was asked for](bug-dashboard-opens-another-record.md)
+- Bug: [`get --proof` blamed the verdict for a read that never happened](bug-proof-hides-a-failed-read.md)
+- Bug: [Nodes that waited for their log answered no probe](bug-waiting-nodes-answer-no-probe.md)
+- Bug: [The limit on a YAML file bounded neither memory nor time](bug-yaml-limit-bounds-nothing.md)
 
 ## Handovers of aggregators
 
@@ -334,6 +391,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [In a ledger outage, `status` blamed replaced nodes](bug-status-blames-replaced-nodes.md)
 - Bug: [New aggregators served nothing if finality paused before their takeover](bug-takeover-needs-finality.md)
 - Bug: [A voter's failure during the replacement of another stopped the cluster](bug-voter-failure-during-replacement.md)
+- Bug: [With the provider gone, a group that became group 0 never started](bug-promoted-group-lacks-a-saved-value.md)
 
 ## Revocation and the owner's keys
 
@@ -354,6 +412,33 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A revoked publisher's cancellation never had an outcome](bug-revoked-publisher-cannot-cancel.md)
 - Bug: [A running put undid its client's later forced deletion](bug-running-put-undoes-forced-deletion.md)
 - Bug: [A publisher's pending write blocked the owner's deletion](bug-unsigned-write-blocks-owner.md)
+- Bug: [An aggregator's bucket kept every replaced or deleted large value](bug-buckets-keep-deleted-values.md)
+- Bug: [Canceling a running deletion made the client force it](bug-canceled-deletion-is-forced.md)
+- Bug: [Revoking a publisher brought back the key that it had deleted](bug-change-of-authority-voided-a-deletion.md)
+- Bug: [A deletion failed with `ErrClosed`, and applied](bug-closed-deletion-applies.md)
+- Bug: [A provider could refuse a conditional deletion](bug-conditional-deletion-is-not-forced.md)
+- Bug: [After a crash, a cancellation succeeded for a deletion that then applied](bug-crash-forgets-forced-copy.md)
+- Bug: [A provider switches the fallback off by refusing](bug-fallback-ignores-refusals.md)
+- Bug: [A fallback read of many keys times out, or never ends](bug-fallback-read-of-many-keys.md)
+- Bug: [Fallback reads of a frequently written key time out](bug-fallback-starves-on-hot-key.md)
+- Bug: [A client's put was removed by its own earlier deletion](bug-forced-deletion-removes-later-put.md)
+- Bug: [One aggregator's forged revocation failed a publisher's reads for good](bug-forged-deletion-failed-member-reads.md)
+- Bug: [`delete --file` deleted another key than the listed one](bug-key-list-changes-keys.md)
+- Bug: [A deletion behind a canceled put applied twice](bug-moved-deletion-applies-twice.md)
+- Bug: [A running client never forced a deletion whose call had ended](bug-pending-deletion-is-never-forced.md)
+- Bug: [A commented-out publisher was registered](bug-publisher-list-registers-a-comment.md)
+- Bug: [A convicted log served a put from after its publisher's revocation](bug-put-before-a-revocation-of-a-convicted-log.md)
+- Bug: [After two members were rebuilt, a migration kept a thief's puts](bug-rebuilt-members-forgot-a-withheld-size.md)
+- Bug: [One refused read stopped `revoke --delete-records`](bug-refused-read-stops-record-deletion.md)
+- Bug: [The roots' approvals of a replaced proposal stayed valid](bug-replaced-proposal-replayed.md)
+- Bug: [Restored voters waited for values that every aggregator had deleted](bug-restore-needs-deleted-values.md)
+- Bug: [After a rotation, `revoke --delete-records` deleted the new key's records](bug-revocation-after-a-rotation.md)
+- Bug: [One failure of the signer ended the forcing](bug-signer-failure-stops-forcing.md)
+- Bug: [`status KEY --version N` called a skipped version `saved`](bug-skipped-version-called-saved.md)
+- Bug: [A value proof showed a replaced owner key's write](bug-value-proof-of-an-unsaved-write.md)
+- [Members hold a backlog of forced deletions](deletion-backlog.md)
+- [Forced deletions in the outbox](forced-deletions-in-the-outbox.md)
+- [A provider that applies a revocation or a policy late](late-changes-of-authority.md)
 
 ## Migration and upgrades
 
@@ -402,6 +487,11 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [If a successor's servers never started, its aggregators provided nothing](bug-unstarted-successor.md)
 - Bug: [A migration could lose a confirmed write after disk losses](bug-wiped-members-give-last-heads.md)
 - Bug: [A log that was retired while empty stayed `unverified`](bug-log-retired-while-empty.md)
+- Bug: [A deletion that a migration had applied was forced again](bug-forced-deletion-repeats-after-migration.md)
+- Bug: [One aggregator could stall a migration after the retirement](bug-invented-head-stalled-a-migration.md)
+- Bug: [A migration kept a thief's writes, or deleted what they had replaced](bug-migration-kept-a-replaced-keys-writes.md)
+- Bug: [After a split, restarts of the members cost confirmed writes](bug-restarts-made-a-split-undecidable.md)
+- Bug: [The trial of a migration downloaded the directory from every node](bug-trial-downloaded-from-every-node.md)
 
 ## Import, export, mirrors and the gateway
 
@@ -450,6 +540,17 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [One refused record kept convictions from a webhook](bug-webhook-blocks-conviction.md)
 - Bug: [A slow receiver or a backoff delayed a webhook's conviction](bug-webhook-delays-conviction.md)
 - Bug: [A digest of zero disables the check of an export](bug-zero-digest.md)
+- Bug: [Behind an HTTP cache, a polling client kept a revoked value](bug-cache-hides-a-replaced-value.md)
+- Bug: [The gateway answered 404 for directories that exist](bug-gateway-directory-names.md)
+- Bug: [The gateway exceeded its container's memory](bug-gateway-exceeds-its-memory.md)
+- Bug: [`import` called a public key private](bug-import-calls-public-key-private.md)
+- Bug: [`import` wrote a manifest before a new file that it names](bug-import-delays-a-new-file.md)
+- Bug: [An older pending put undid an import](bug-import-ignores-pending-writes.md)
+- Bug: [`import --delete` deleted keys that `--exclude` named](bug-import-pattern-with-prefix.md)
+- Bug: [A provider could silence `watch`](bug-provider-silences-watch.md)
+- Bug: [`watch` never attested, and its state grew by 0.7 GB a day](bug-watch-never-attests.md)
+- Bug: [`watch` skipped changes when the webhook's URL changed](bug-watch-skips-after-a-new-url.md)
+- Bug: [Each webhook delivery opened a new connection](bug-webhook-connection-per-delivery.md)
 
 ## Testing and method
 
@@ -489,3 +590,14 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [`simulate` counted a redelivered attestation as a second one](bug-redelivered-attestation-fails-g5.md)
 - Bug: [The simulated client dropped refused receipts and never accepted a late acknowledgment](bug-simulated-deliveries.md)
 - Bug: [Tests and checks that asserted less than the promises](bug-weakened-checks.md)
+- Bug: [After an outage, puts of a steadily written key never succeeded again](bug-backlog-drains-one-write-at-a-time.md)
+- Bug: [The cheats shared a process with 4,000 sessions](bug-cheats-shared-a-process-with-the-load.md)
+- Bug: [The checker mishandled operations without a number](bug-checker-and-unnumbered-operations.md)
+- Bug: [The checker did not expect a dropped deletion to be forced](bug-checker-misses-a-forced-dropped-deletion.md)
+- Bug: [The checker reported a version that no client wrote](bug-checker-misses-a-moved-put.md)
+- Bug: [The checker did not expect a short skip between two forced deletions](bug-checker-misses-overlapping-forced-deletions.md)
+- Bug: [The drain never ended on a convicted log](bug-drain-never-ends-on-a-convicted-log.md)
+- Bug: [The load generator grew to 107 GB](bug-load-generator-memory.md)
+- Bug: [The simulator misses the successor of an empty log](bug-simulator-misses-the-successor-of-an-empty-log.md)
+- Bug: [Tests that fail on starved cores or a slow disk](bug-tests-on-starved-cores-and-slow-disks.md)
+- [The three open results of the full-size runs](open-results-of-the-full-size-runs.md)

@@ -49,3 +49,17 @@ The tests open data that each release wrote:
 The third release's (`34a6334`) fixtures are beside the second's, with `third` in their names.
 The fourth release's (`00d058a6`) have `fourth`. Its devnet also has an owner policy, a value proof, the cursor of `watch`, a client with a pending put and a forced deletion, and aggregators that were killed while they enforced that deletion.
 `go test ./cmd/tallyrod -run TestLoadedClusterUpgrades -release-directory ABSOLUTE_PATH` upgrades the latest release's cluster under load; `.ci/run` shows how to build that directory.
+
+## Since the fourth release
+
+Nothing is converted but the name of a webhook's cursor. No earlier release reads the additions.
+
+| Data | Addition |
+| --- | --- |
+| Validator's `ledger/` | Rules version 5 |
+| Both SDKs' outboxes | A forced copy, and three flags of its order. The IndexedDB database has version 4, with a random ID |
+| Aggregator's audit state | Two trailing fields of a pending deletion |
+| Aggregator's store and bucket | Key kind `c` (the complete size), and its own prefix for values |
+| Server's `raft/` | A load may have an empty value for a replaced write |
+| Value proof | A Progress record. [One without it](bug-value-proof-of-an-unsaved-write.md#proofs-of-the-fourth-release) is accepted only on request |
+| Owner's request file; cursor of `watch` | `replaced_proposal`; `prefix` |
