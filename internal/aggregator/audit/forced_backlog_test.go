@@ -130,3 +130,29 @@ func TestQueuedDeletionIsEnforcedOnceItIsOffered(t *testing.T) {
 	c.runCosignedBlocks(3, true)
 	c.requireSuspension(c.members[0], audit.SuspensionWriteWithheld)
 }
+
+// No deletion leaves during an outage, so each greedy signer finds only what the earlier ones have left.
+func TestGreedySignersOfAnOutageLeaveRoomForANewOne(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m, longName := c.members[0], strings.Repeat("n", 1000)
+	c.server.Register(longName)
+	keys := map[string]string{}
+	for index := range 20 {
+		name := fmt.Sprint("greedy", index)
+		c.server.Register(name)
+		keys[name] = c.appendLongKey(name)
+	}
+	lastKey := c.appendLongKey("p0")
+	c.runCosignedBlocks(1, true)
+	counts := []uint64{c.fillQuota(m, "owner", keys["greedy0"]), c.fillQuota(m, "owner", protocol.RegistrationPrefix+longName)}
+	for index := range len(keys) {
+		name := fmt.Sprint("greedy", index)
+		counts = append(counts, c.fillQuota(m, name, keys[name]))
+	}
+	if expected := append([]uint64{157, 23, 32, 6}, slices.Repeat([]uint64{1}, 18)...); !slices.Equal(counts, expected) {
+		t.Errorf("the owner's deletions and revocations and 20 publishers got room for %v; expected %v", counts, expected)
+	}
+	if !c.forceDeletion(m, c.signForcedDeletion("p0", lastKey, 1000)) || !c.forceDeletion(m, c.signForcedDeletion("p1", "p1/key", 1000)) {
+		t.Error("the only deletion of a further publisher is refused")
+	}
+}

@@ -12,10 +12,12 @@ const (
 	peersCapacity  = protocol.MaxHeldDeletions - clientCapacity
 	// keyBytesPerWeight makes a long key count as several deletions, so that a last head stays below 4 MiB.
 	keyBytesPerWeight = 64
-	// reserveDivisor gives the part of a capacity that only revocations may use.
+	// reserveDivisor gives the revocations' pool of a capacity, and the reserve of each pool.
 	reserveDivisor = 8
-	// maxFreeRatio is how many times the free room one class may use. k greedy classes then leave 1/(4k+1) to the others.
-	maxFreeRatio = 4
+	// A class may use maxFreeRatio times the free room outside the reserve, or 1/reserveShareDivisor of all free room. In an outage
+	// nothing leaves, so the former is gone after four greedy classes. The reserve then serves at least 25 more.
+	maxFreeRatio        = 4
+	reserveShareDivisor = 32
 )
 
 // deletionClass is the unit of fairness. Each key has its own, so a thief takes nothing from the key that replaces the stolen one.
@@ -52,17 +54,19 @@ func (c *Core) hasRoom(deletion *protocol.Write, source protocol.PublicKey) bool
 
 // quota shares a capacity among classes. The zero value is empty.
 type quota struct {
-	total   int
-	byClass map[deletionClass]int
+	total, revocationsTotal int
+	byClass                 map[deletionClass]int
 }
 
 func (q *quota) hasRoom(deletion *protocol.Write, weight, capacity int) bool {
 	class := classifyDeletion(deletion)
+	pool, poolTotal := capacity/reserveDivisor, q.revocationsTotal
 	if !class.isRevocation {
-		capacity -= capacity / reserveDivisor
+		pool, poolTotal = capacity-pool, q.total-poolTotal
 	}
-	free := capacity - q.total
-	return weight <= free && q.byClass[class] < maxFreeRatio*free
+	free, used := pool-poolTotal, q.byClass[class]
+	// The total also binds, because earlier rules or a larger capacity may have overfilled the other pool.
+	return weight <= min(free, capacity-q.total) && (used < maxFreeRatio*(free-pool/reserveDivisor) || used*reserveShareDivisor < free)
 }
 
 // addUsage takes a negative weight for a deletion that leaves.
@@ -71,6 +75,9 @@ func (q *quota) addUsage(deletion *protocol.Write, weight int) {
 		q.byClass = map[deletionClass]int{}
 	}
 	class := classifyDeletion(deletion)
+	if class.isRevocation {
+		q.revocationsTotal += weight
+	}
 	if q.total, q.byClass[class] = q.total+weight, q.byClass[class]+weight; q.byClass[class] == 0 {
 		delete(q.byClass, class)
 	}

@@ -24,7 +24,7 @@ var memberMutants = map[string][]patch{
 	"backlog is not recovered":           {{forcedPeersPath, "len(summary.Backlog) > 0 &&", "false &&"}},
 	"replaced owner key stays valid":     {{forcedCorePath, " || c.policy.signed.ExcludesSigner(&held.Write)", ""}},
 	"clocks of a queued deletion run":    {{forcedOffersPath, "false, c.nowMillis+ForcedDelayMillis, 0", "false, held.dueMillis, 0"}},
-	"one signer takes every slot":        {{forcedQuotaPath, " && q.byClass[class] < maxFreeRatio*free", ""}},
+	"one signer takes every slot":        {{forcedQuotaPath, "used < maxFreeRatio*(free-pool/reserveDivisor)", "true"}},
 	"withheld size outlasts cosigning":   {{forcedOffersPath, "held.withheldSize = 0", "_ = held"}},
 	"empty disk ignores its peers' sizes": {
 		{withheldSizesPath, "bound = max(bound, claims[group.Quorum()-1])", ""}, {withheldSizesPath, ", c.findConfirmedPrefixSize())", ")"},
