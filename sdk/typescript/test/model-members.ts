@@ -10,12 +10,17 @@ const QUORUM = 3;
 
 function createClaim(provider: ModelProvider, { key, version, operationId, offeredCopy }: ForceRound): MemberClaim {
   const keyVersion = provider.getVersion(key);
+  // An offer also counts a record that is neither signed nor confirmed.
+  const isUnsigned = offeredCopy?.operationId === operationId && version === keyVersion && provider.drawFault("loss", 4);
   return {
     version: keyVersion,
     registrationVersion: provider.getVersion(REGISTRATION_KEY),
     isTombstone: !!provider.listRecords(key).at(-1)?.tombstone,
     writeNonce: provider.log.getBinding()?.nonce ?? 0,
-    hasOperation: version > 0 && version <= keyVersion && (provider.findHolder(key, version)?.operationId ?? operationId) === operationId,
+    hasOperation:
+      version > 0 &&
+      version <= keyVersion &&
+      (isUnsigned || (provider.findHolder(key, version)?.operationId ?? operationId) === operationId),
     isAcknowledged: !!offeredCopy && provider.isValidWrite(offeredCopy),
   };
 }

@@ -14,7 +14,7 @@ import { resendWrites } from "../src/client/resend.js";
 import { Sender } from "../src/client/send.js";
 import { runDetached, Scope } from "../src/concurrency/scope.js";
 import { hasCode, MemoryStore, type Store, TallyrodError, UnknownOutcomeError, type WriteStatus } from "../src/index.js";
-import { type Hex, hexToBytes } from "../src/protocol/bytes.js";
+import { type Hex, hexToBytes, ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement, isFulfilled } from "../src/protocol/check.js";
 import { decode } from "../src/protocol/codec.js";
 import { hashBytes } from "../src/protocol/hash.js";
@@ -83,8 +83,10 @@ export class Model {
   readonly #registrationVersions = new Map<Hex, number>();
   /** The lowest version that each write may hold if the store that a new tab read was a backup. */
   readonly #lowestRestoredVersions = new Map<Hex, number>();
-  /** The deletions with a stored copy, by operation ID, and the signatures of all stored copies. */
-  readonly #forcedKeys = new Map<Hex, string>();
+  /** The writes whose retries a later forced deletion has ended, by operation ID. */
+  readonly #precedingWrites = new Map<Hex, Write>();
+  /** The version of each deletion's stored copy, and the signatures of all stored copies. */
+  readonly #forcedVersions = new Map<Hex, number>();
   readonly #storedCopies = new Set<Hex>();
   /** When each copy was first offered, by its signature. */
   readonly #offerTimes = new Map<Hex, number>();
@@ -352,17 +354,21 @@ export class Model {
 
   #recordCopies(changes: Changes): Changes {
     for (const [storeKey, stored] of this.provider.hasMembers ? changes : []) {
-      const copy = stored && storeKey.startsWith("write/") ? decode(OutboxEntry, stored).orderingFacts?.forcedCopy : undefined;
-      if (!copy) continue;
-      this.#forcedKeys.set(copy.operationId, copy.key);
-      this.#storedCopies.add(copy.signature);
+      if (!stored || !/^(write|archive)\//.test(storeKey)) continue;
+      const { write, orderingFacts } = decode(OutboxEntry, stored);
+      if (orderingFacts?.precedesForcedCopy) this.#precedingWrites.set(write.operationId, write);
+      if (!orderingFacts?.forcedCopy) continue;
+      this.#forcedVersions.set(write.operationId, orderingFacts.forcedCopy.version);
+      this.#storedCopies.add(orderingFacts.forcedCopy.signature);
     }
     return changes;
   }
 
-  /** A forced deletion ends the retries of its key's earlier writes, and skips their versions. */
-  #hasForcedDeletion(key: string): boolean {
-    return [...this.#forcedKeys.values()].includes(key);
+  /** A deletion with a copy has no provable outcome if another client has passed its limit, or the holder of its version is pruned. */
+  #mayAbandonCopy({ key, operationId }: WriteStatus): boolean {
+    const forcedVersion = this.#forcedVersions.get(operationId);
+    const hasForeignWrite = this.provider.listRecords(key).some((record) => record.registrationVersion === 0);
+    return forcedVersion !== undefined && (hasForeignWrite || forcedVersion <= (this.provider.prunedVersions.get(key) ?? 0));
   }
 
   #drawElement<T>(elements: readonly T[]): T {
@@ -434,11 +440,11 @@ export class Model {
     }).catch((error: unknown) => {
       this.trace.push(`call ${number} fails: ${String(error)}`);
       this.#check(error instanceof TallyrodError || error === STORE_ERROR, `call ${number} throws ${String(error)}`);
-      const mayConflict = expectedVersion !== undefined || provider.faults.includes("otherWriter") || provider.faults.includes("rotation");
-      this.#check(
-        mayConflict || this.#hasForcedDeletion(key) || !hasCode(error, "conflict"),
-        `call ${number} conflicts with the client's own write`,
+      const precedesCopy = [...this.#precedingWrites.values()].some(
+        (write) => write.key === key && write.valueHash === (operation.valueHash ?? ZERO_HASH),
       );
+      const mayConflict = expectedVersion !== undefined || provider.faults.includes("otherWriter") || provider.faults.includes("rotation");
+      this.#check(mayConflict || precedesCopy || !hasCode(error, "conflict"), `call ${number} conflicts with the client's own write`);
       operation.isRefused = !hasCode(error, "unknown_outcome") && !hasCode(error, "withdrawn");
       return error instanceof UnknownOutcomeError ? error.write : undefined;
     });
@@ -503,7 +509,7 @@ export class Model {
     const prunedVersion = provider.prunedVersions.get(key) ?? 0;
     if (state === "superseded" && version > prunedVersion) this.supersededWithoutPruning.push(name);
     this.#check(
-      state !== "superseded" || firstPossibleVersion <= prunedVersion || this.#forcedKeys.has(operationId),
+      state !== "superseded" || firstPossibleVersion <= prunedVersion || this.#mayAbandonCopy(status),
       `${name} is superseded, but its holder is retained`,
     );
     if (state !== "failed") return;
@@ -514,7 +520,7 @@ export class Model {
       operation.expectedVersion !== undefined ||
       (operation.value?.length ?? 0) > MAX_VALUE_BYTES ||
       this.#canceledIds.has(operationId) ||
-      this.#hasForcedDeletion(key) ||
+      this.#precedingWrites.has(operationId) ||
       this.#registrationVersions.get(operationId) !== provider.getVersion(REGISTRATION_KEY) ||
       provider.listRecords(key).some((record) => record.registrationVersion === 0);
     this.#check(mayFail, `${name} fails without a cause other than the client's own writes`);

@@ -30,7 +30,7 @@ export interface MemberAnswer {
 interface MemberState extends Omit<MemberClaim, "hasOperation" | "isAcknowledged"> {
   /** Says that the record of `version` is the client's own earlier write, about which the round has asked. */
   hasEarlierWrite: boolean;
-  /** The version about which the round has asked, if another write than the deletion holds it. Otherwise 0. */
+  /** The version about which the round has asked, if another write than the deletion holds it for good, which only the answer to an offer tells. Otherwise 0. */
   passedVersion: number;
 }
 
@@ -50,7 +50,10 @@ function selectState(round: ForceRound, { claims, quorum }: MemberAnswer): Membe
     writeNonce: selectClaim((claim) => claim.writeNonce),
     isTombstone: claims.filter((claim) => claim.isTombstone).length >= quorum,
     hasEarlierWrite: !isOwnQuery && round.version === version && holderCount > quorum >> 1,
-    passedVersion: isOwnQuery && selectClaim((claim) => (claim.hasOperation ? 0 : claim.version)) >= round.version ? round.version : 0,
+    passedVersion:
+      isOwnQuery && round.offeredCopy && selectClaim((claim) => (claim.hasOperation ? 0 : claim.version)) >= round.version
+        ? round.version
+        : 0,
   };
 }
 

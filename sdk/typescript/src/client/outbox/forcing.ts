@@ -75,12 +75,12 @@ export function needsForcing(outbox: Outbox, own: OwnWrite): boolean {
 }
 
 /** Starts the forcing of `own` if it needs one and has none. */
-export function trackDeletion(outbox: Outbox, own: OwnWrite): void {
+export function trackDeletion(outbox: Outbox, own: OwnWrite, delayMs = outbox.forceDelayMs): void {
   if ((own.forcing && !own.forcing.isRemoved) || !needsForcing(outbox, own)) return;
   const queue = changeQueue(outbox, own.write.key);
   // A later put must not get a version that a copy could replace.
   if (own.state === "receipted" && own.receipt?.log === outbox.logId) queue.version = Math.max(queue.version, own.write.version);
-  own.forcing = addForcing(outbox, { keyQueue: queue, operationId: own.write.operationId, ownWrite: own }, outbox.forceDelayMs);
+  own.forcing = addForcing(outbox, { keyQueue: queue, operationId: own.write.operationId, ownWrite: own }, delayMs);
   if (own.waitingTask) own.waitingTask.forcing = own.forcing;
 }
 

@@ -142,7 +142,8 @@ function followWrite(outbox: Outbox, queue: KeyQueue, own: OwnWrite, version: nu
     if (later.sequence <= own.sequence) continue;
     if (later.isStopped && later.chainedVersions) outbox.dirtyWrites.add(later);
     // The original of the store has seen that copy too.
-    if (own.hasForcedCopy && later.isUnconditional) later.copyVersions &&= [later.copyVersions[0], Number.MAX_SAFE_INTEGER];
+    if ((own.write.forced ?? own.hasForcedCopy) && later.isUnconditional)
+      later.copyVersions &&= [later.copyVersions[0], Number.MAX_SAFE_INTEGER];
     later.chainedVersions = removeVersions(later.chainedVersions, version);
     later.knownVersion = Math.max(later.knownVersion, version);
     if (isConfirmed) later.copyVersions = removeVersions(later.copyVersions, version);
@@ -194,7 +195,11 @@ export function searchCopyVersions(outbox: Outbox, stopped: OwnWrite, history: K
     const holder = findHolder(history, version);
     if (isMissing(history, version)) stopped.hasMissingHolder = true;
     else if (!holder) return;
-    stopped.copyVersions = removeVersions(stopped.copyVersions, holder?.version ?? version);
+    let [, last] = stopped.copyVersions;
+    // A copy may have replaced the end of this chain.
+    if (stopped.write.tombstone && holder?.chainDepth && holder.version <= stopped.write.version + holder.chainDepth)
+      last = Math.max(last, Math.min(holder.version + outbox.maxSearchedVersions, Number.MAX_SAFE_INTEGER));
+    stopped.copyVersions = removeVersions([version, last], holder?.version ?? version);
     outbox.dirtyWrites.add(stopped);
   }
 }

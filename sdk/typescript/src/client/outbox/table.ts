@@ -44,7 +44,8 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     if (!isShared && isUnresolved(loaded) && !loaded.isStopped) assumeCopiedStore(outbox, queue, loaded, receiptedVersion);
     enqueueWrite(queue, loaded);
     if (loaded.waitingTask && !isActive(loaded)) completeSharedWrite(outbox, loaded);
-    trackDeletion(outbox, loaded);
+    // The provider has had an earlier client's time, and this one may close soon.
+    trackDeletion(outbox, loaded, isShared ? outbox.forceDelayMs : outbox.minForceDelayMs / 2);
   }
 }
 
@@ -65,9 +66,9 @@ function assumeCopiedStore(outbox: Outbox, queue: KeyQueue, loaded: OwnWrite, re
       loaded.state === "pending" && hasFormat2(outbox.logBinding) && queue.pendingWrites.some((earlier) => earlier.mayBeRetried);
     last = loaded.mayBeRetried || followsRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
   }
-  // The original may have forced a deletion since, and moved the later writes above that.
-  if ((needsForcing(outbox, loaded) || queue.forcings.length > 0) && loaded.isUnconditional && hasFormat2(loaded.write.binding))
-    last = Number.MAX_SAFE_INTEGER;
+  // The original may have forced a deletion since, over the holder of its version. searchCopyVersions follows that holder's chain.
+  if (needsForcing(outbox, loaded) && loaded.isUnconditional && hasFormat2(loaded.write.binding))
+    last = Math.min(last + 1, Number.MAX_SAFE_INTEGER);
   const [storedFirst, storedLast] = loaded.copyVersions ?? [first, last];
   loaded.copyVersions = [Math.min(first, storedFirst), Math.max(last, storedLast)];
   loaded.isDetached = true;
