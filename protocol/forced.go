@@ -107,7 +107,7 @@ type ForceResponse struct {
 	ConfigurationSequence uint64
 	KeyState
 	// HasOperation says that the request's operation may hold its Version: the member's log has it there, or
-	// the holder is pruned and no longer the key's record, or is neither under a signed checkpoint nor confirmed.
+	// the holder is pruned and no longer the key's record. If Deletion has that operation ID, a holder that is neither signed nor confirmed counts too.
 	HasOperation bool
 	// IsAcknowledged says that the member has synced the request's deletion, and keeps it until a confirmed
 	// head has made it invalid. Without one in the request, it says that the log lacks a forced deletion of the key.

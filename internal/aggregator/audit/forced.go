@@ -266,7 +266,9 @@ func (c *Core) hasOperation(request *protocol.ForceRequest, record *protocol.Wri
 	}
 	held := findHolder()
 	holder := held.Entry.Write
-	if holder != nil && held.Index >= max(c.log.Checkpoint.Size, c.confirmations.getConfirmedSize()) {
+	// Only the offer of a copy asks whether its operation may hold the version. Any other request needs proof that the operation does.
+	isOffer := request.Deletion != nil && request.Deletion.OperationID == request.OperationID
+	if isOffer && holder != nil && held.Index >= max(c.log.Checkpoint.Size, c.confirmations.getConfirmedSize()) {
 		return true // The server may abandon that entry, and give its version to the operation.
 	} else if holder == nil && record.HoldsVersion(request.Version) {
 		holder = record

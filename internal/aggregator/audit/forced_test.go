@@ -167,13 +167,17 @@ func TestOnlyASignedEntryShowsThatAnotherWriteHoldsAVersion(t *testing.T) {
 	size := c.server.Size()
 	for _, test := range []struct {
 		holder   protocol.IndexedEntry
+		offered  *protocol.Write
 		expected bool
 	}{
-		{protocol.IndexedEntry{Index: size - 1, Entry: protocol.Entry{Write: record}}, false},
-		{protocol.IndexedEntry{Index: size, Entry: protocol.Entry{Write: record}}, true},
-		{protocol.IndexedEntry{}, false}, // The record outlives its entry.
+		{protocol.IndexedEntry{Index: size - 1, Entry: protocol.Entry{Write: record}}, &protocol.Write{OperationID: protocol.OperationID{1}}, false},
+		{protocol.IndexedEntry{Index: size, Entry: protocol.Entry{Write: record}}, &protocol.Write{OperationID: protocol.OperationID{1}}, true},
+		// The client asks whether the record is its own earlier write.
+		{protocol.IndexedEntry{Index: size, Entry: protocol.Entry{Write: record}}, nil, false},
+		{protocol.IndexedEntry{Index: size, Entry: protocol.Entry{Write: record}}, &protocol.Write{OperationID: protocol.OperationID{2}}, false},
+		{protocol.IndexedEntry{}, nil, false}, // The record outlives its entry.
 	} {
-		request := &protocol.ForceRequest{Log: c.identity.ID, Key: record.Key, Version: record.Version, OperationID: protocol.OperationID{1}}
+		request := &protocol.ForceRequest{Log: c.identity.ID, Key: record.Key, Version: record.Version, OperationID: protocol.OperationID{1}, Deletion: test.offered}
 		response, err := m.core.Force(request, func() protocol.IndexedEntry { return test.holder })
 		if c.requireNoError(err); response.HasOperation != test.expected {
 			t.Errorf("has_operation is %t for the holder at index %d of %d signed entries", response.HasOperation, test.holder.Index, size)
