@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -15,6 +17,9 @@ import (
 
 // maxConcurrentHolderQueries lets the search for the retry of a restored write fit a call on a slow link.
 const maxConcurrentHolderQueries = 17
+
+// maxConcurrentSearches lets the inspection of a whole batch fit a call on such a link.
+const maxConcurrentSearches = 16
 
 // observedRecord is what a read shows about one key.
 type observedRecord struct {
@@ -117,7 +122,9 @@ func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
 		})
 		return err
 	}
-	var observations []*protocol.Observation
+	holders, savedReceipts := make([][]*protocol.Observation, len(observed)), make([][]outbox.Receipt, len(observed))
+	searches, ctx := errgroup.WithContext(call.ctx)
+	searches.SetLimit(maxConcurrentSearches)
 	for index := range observed {
 		current, search := &observed[index].observation, outbox.Search{}
 		if current.Record() == nil {
@@ -126,18 +133,20 @@ func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
 		if position := slices.IndexFunc(request.Searches, func(search outbox.Search) bool { return search.Key == current.Key }); position >= 0 {
 			search = request.Searches[position]
 		}
-		end, _ := slices.BinarySearch(search.Versions, current.Record().Version)
-		holders, err := fetchHolders(call.ctx, observed[index].log, current, slices.Clone(search.Versions[:end]))
-		if err != nil {
+		end, _ := slices.BinarySearch(search.Versions, current.Record().GetPreviousVersion()+1) // A forced record holds the versions that it has skipped.
+		searches.Go(func() (err error) {
+			if holders[index], err = fetchHolders(ctx, observed[index].log, current, slices.Clone(search.Versions[:end])); err == nil {
+				slices.Reverse(holders[index])
+				savedReceipts[index], err = c.network.listSavedPreviousReceipts(ctx, search.PreviousWrites, current.Record().Version)
+			}
 			return err
-		}
-		saved, err := c.network.listSavedPreviousReceipts(call.ctx, search.PreviousWrites, current.Record().Version)
-		if err != nil {
-			return err
-		}
-		slices.Reverse(holders)
-		observations, finished.SavedReceipts = append(observations, holders...), append(finished.SavedReceipts, saved...)
+		})
 	}
+	if err := searches.Wait(); err != nil {
+		return err
+	}
+	observations := slices.Concat(holders...)
+	finished.SavedReceipts = slices.Concat(savedReceipts...)
 	c.changeOutbox(func(*outboxDriver) {
 		if err = c.checkResponseLog(observed[0].log); err == nil {
 			for _, observation := range observations {
