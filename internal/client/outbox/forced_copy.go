@@ -254,7 +254,7 @@ func raiseLimit(own *write, limit uint64, isRunning bool, claimedVersion uint64,
 			}
 			return r.Version
 		})
-		if passedVersion = max(passedVersion, claimedVersion); round.OperationID == round.Deletion && round.Version == heldVersion && heldVersion > 0 && otherVersion >= heldVersion {
+		if passedVersion = max(passedVersion, claimedVersion); round.Copy != nil && round.OperationID == round.Deletion && round.Version == heldVersion && heldVersion > 0 && otherVersion >= heldVersion {
 			heldVersion = own.findHeldVersion(heldVersion + 1)
 		}
 	} else if answer.showsEarlierWrite(claimedVersion) {

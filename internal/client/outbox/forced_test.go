@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -110,6 +111,52 @@ func TestDeletionIsForcedAfterItsCall(t *testing.T) {
 		h.forceFor(5 * time.Second)
 		h.expectEntries("[first deleted]")
 	}
+}
+
+func TestShortRunForcesAStoredDeletion(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.endCall(call)
+	h.restart()
+	h.forceFor(time.Second)
+	h.expectEqual("a copy is offered", len(h.offered) > 0, true)
+}
+
+func TestStoredDeletionFailsWithoutSearchingEveryVersion(t *testing.T) {
+	h := newForcingHarness(t)
+	call, id := h.startDeletion(true)
+	h.endCall(call)
+	h.restart()
+	for range 500 {
+		h.writeAsOtherClient("key", "other")
+	}
+	h.resendFor(50 * time.Millisecond) // Each request takes 10 ms.
+	h.expectState(id, outbox.Failed)
+}
+
+// Only an answer of the provider resolves the put, and the condition is evaluated after it.
+func TestConditionalDeletionIsForcedBehindARefusedPut(t *testing.T) {
+	h := newForcingHarness(t)
+	h.isBlocked = true
+	h.put("key", "refused")
+	deletion := h.newPut("key", "deleted")
+	deletion.IsConditional, deletion.ExpectedVersion = true, 1
+	h.submit(deletion)
+	var err error
+	if h.forceFor(10 * time.Second); len(h.offered) == 0 {
+		err = errors.New("the members have no copy of the deletion")
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+// A query waits for a silent member, while it holds one of the slots.
+func TestQueryIsDecidedWithoutASilentMember(t *testing.T) {
+	response := protocol.ForceResponse{KeyState: protocol.KeyState{Version: 1, WriteNonce: format2Nonce}}
+	var err error
+	if !new(outbox.ForceRound).IsDecided([]protocol.ForceResponse{response, response, response}, 3) {
+		err = errors.New("the round waits for the fourth member")
+	}
+	testutil.ExpectFailure(t, err)
 }
 
 func TestForcingOutlastsAFailureOfTheSigner(t *testing.T) {
@@ -478,6 +525,7 @@ func TestDeletionThatLosesItsVersionIsNotFailedWhileItsCopyCanApply(t *testing.T
 	call, id := h.startDeletion(true)
 	h.forceFor(4 * time.Second)
 	h.endCall(call)
+	h.restart()
 	h.writeAsOtherClient("key", "other")
 	h.resendFor(time.Minute)
 	h.expectState(id, outbox.Superseded)

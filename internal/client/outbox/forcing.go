@@ -88,7 +88,7 @@ func (o *Outbox) needsForcing(own *write) bool {
 }
 
 // trackDeletion starts the forcing of own, which has none, if it needs one.
-func (o *Outbox) trackDeletion(own *write) {
+func (o *Outbox) trackDeletion(own *write, delay time.Duration) {
 	if (own.forcing != nil && !own.forcing.isRemoved) || !o.needsForcing(own) {
 		return
 	}
@@ -99,7 +99,7 @@ func (o *Outbox) trackDeletion(own *write) {
 	if own.forcing = (&forcing{queue: queue, operationID: own.Write.OperationID, write: own}); own.task != nil {
 		own.task.forcing = own.forcing
 	}
-	o.addForcing(own.forcing, o.now+o.config.ForceDelay)
+	o.addForcing(own.forcing, o.now+delay)
 }
 
 func (o *Outbox) addForcing(added *forcing, startAt time.Duration) {

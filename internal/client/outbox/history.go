@@ -164,7 +164,7 @@ func (o *Outbox) followWrite(queue *keyQueue, own *write, version uint64, isConf
 			if later.IsStopped && !later.ChainedVersions.isEmpty() {
 				o.markDirty(later)
 			}
-			if own.HasForcedCopy && later.IsUnconditional && !later.CopyVersions.isEmpty() { // The original of the store has seen that copy too.
+			if (own.HasForcedCopy || own.Write.IsForced) && later.IsUnconditional && !later.CopyVersions.isEmpty() { // The original of the store has seen that copy too.
 				later.CopyVersions.Last = wire.MaxUint
 			}
 			later.ChainedVersions.removeUpTo(version)
@@ -226,7 +226,10 @@ func newConflictError(key string, version uint64) error {
 func (o *Outbox) searchCopyVersions(stopped *write, h *history) {
 	for versions := &stopped.CopyVersions; !versions.isEmpty() && (h.hasHolder(versions.First) || h.isMissing(versions.First)); versions.removeUpTo(versions.First) {
 		stopped.HasMissingHolder = stopped.HasMissingHolder || h.isMissing(versions.First)
-		versions.First = max(versions.First, h.findHolder(versions.First).GetVersion())
+		holder := h.findHolder(versions.First)
+		if versions.First = max(versions.First, holder.GetVersion()); holder != nil && holder.ChainDepth > 0 && holder.Version <= stopped.Write.Version+holder.ChainDepth && stopped.Write.Tombstone {
+			versions.Last = max(versions.Last, min(holder.Version+o.config.MaxSearchedVersions, wire.MaxUint)) // A copy may have replaced the end of this chain.
+		}
 		o.markDirty(stopped)
 	}
 }

@@ -176,6 +176,9 @@ func (m *model) answerAsMember(round *outbox.ForceRound, written []protocol.Writ
 	response.Version, response.IsTombstone, response.IsAcknowledged = record.Version, record.Tombstone, round.Copy != nil && m.isCopyValid(round.Copy, record)
 	if version := round.Version; 0 < version && version <= record.Version {
 		response.HasOperation = written[version-1].OperationID == round.OperationID || (version < record.Version && version <= m.prunedVersions[round.Key])
+		if version == record.Version && round.Copy != nil && round.OperationID == round.Deletion && m.drawFault(true, 4) {
+			response.HasOperation = true // The record is not signed yet.
+		}
 	}
 	return response
 }

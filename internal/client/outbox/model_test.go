@@ -159,6 +159,8 @@ type operation struct {
 	wasRecordExpendable bool
 	// precedesCopy says that a later deletion of its key has had a forced copy.
 	precedesCopy bool
+	// hadCopy says that the deletion itself has had one.
+	hadCopy bool
 }
 
 // modelCall is a call of the outbox.
@@ -362,6 +364,9 @@ func (m *model) recordEffects(effects *outbox.Effects) {
 	}
 	m.isForcingAwake = m.isForcingAwake || effects.WakesForcing
 	for _, stored := range effects.Stored {
+		if stored.ForcedCopy != nil {
+			m.findOperation(stored.Write.OperationID).hadCopy = true
+		}
 		for _, earlier := range m.operations[:m.findOperation(stored.Write.OperationID).number] {
 			earlier.precedesCopy = earlier.precedesCopy || (stored.ForcedCopy != nil && earlier.Key == stored.Write.Key)
 		}
@@ -570,7 +575,7 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 		firstPossibleVersion := min(status.Write.Version, cmp.Or(reported.lowestRestoredVersion, status.Write.Version))
 		if m.hasForcing { // A deletion moves up to the limit of its copy, also while a chained signature below that is undecided.
 			for _, sent := range m.received {
-				if sent.OperationID == reported.OperationID && !sent.Predecessor.IsZero() {
+				if sent.OperationID == reported.OperationID && !sent.Predecessor.IsZero() && reported.hadCopy {
 					firstPossibleVersion = min(firstPossibleVersion, sent.Version)
 				}
 			}

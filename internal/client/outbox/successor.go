@@ -53,7 +53,7 @@ func (e LogReplaced) apply(o *Outbox) {
 		f.isAcknowledged, f.isIdle, f.mayOffer, f.claimedVersion = false, false, false, 0
 	}
 	for _, own := range o.writes {
-		o.trackDeletion(own)
+		o.trackDeletion(own, o.config.ForceDelay)
 	}
 	o.removeSaved(func(*write) bool { return true }, true) // No node may prove their receipts any more.
 }

@@ -60,7 +60,11 @@ func (e Load) apply(o *Outbox) {
 		if queue.insertWrite(loaded); loaded.task != nil && !loaded.isActive() {
 			o.completeSharedWrite(loaded)
 		}
-		o.trackDeletion(loaded)
+		if e.IsShared {
+			o.trackDeletion(loaded, o.config.ForceDelay)
+		} else { // The provider has had an earlier run's time, and this run may be short.
+			o.trackDeletion(loaded, o.config.MinForceDelay/2)
+		}
 	}
 }
 
@@ -81,9 +85,9 @@ func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVers
 			versions.Last = wire.MaxUint
 		}
 	}
-	// The original may have forced a deletion since, and moved the later writes above that.
-	if (o.needsForcing(loaded) || len(queue.forcings) > 0) && loaded.IsUnconditional && loaded.Write.Binding.HasFormat2() {
-		versions.Last = wire.MaxUint
+	// The original may have forced a deletion since, over the holder of its version. searchCopyVersions follows that holder's chain.
+	if o.needsForcing(loaded) && loaded.IsUnconditional && loaded.Write.Binding.HasFormat2() {
+		versions.Last = min(versions.Last+1, wire.MaxUint)
 	}
 	if stored := loaded.CopyVersions; !stored.isEmpty() {
 		versions = VersionRange{min(versions.First, stored.First), max(versions.Last, stored.Last)}

@@ -204,6 +204,8 @@ var tracedTests = []func(*testing.T){
 	TestFailedCallWaitsForTheMembers,
 	TestDeletionWithNeitherAVersionNorACopyFailsWithItsCall,
 	TestFullOutboxStopsNoForcedDeletion,
+	TestShortRunForcesAStoredDeletion,
+	TestStoredDeletionFailsWithoutSearchingEveryVersion,
 	TestWithdrawnDeletionIsNotForced,
 	TestDeletionIsNotSignedAboveItsCopy,
 	TestClosingAfterACopyLeavesTheOutcomeUnknown,

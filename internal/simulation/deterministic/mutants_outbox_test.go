@@ -20,7 +20,7 @@ var forcedCopyMutants = map[string][]patch{
 	"10_unlimited_copy_has_an_ordinary_form":   {{forcedCopyPath, "case own.hasUnlimitedCopy() || (own.IsForcedOnly && ", "case own.hasUnlimitedCopy() || (true && "}},
 	"10_first_copy_has_no_limit":               {{forcedCopyPath, "return state.Version + 1", "return 0"}},
 	"11_forcing_ends_with_its_call":            {{forcedCopyPath, "f.isRunning() || mayReplaceAfterCall(f, state, answer)", "f.isRunning()"}},
-	"11_stored_deletion_is_not_forced":         {{outboxPath + "table.go", "o.trackDeletion(loaded)", ""}},
+	"11_stored_deletion_is_not_forced":         {{outboxPath + "table.go", "o.trackDeletion(loaded, o.config.MinForceDelay/2)", ""}},
 	"11_unconfirmed_receipt_ends_the_forcing":  {{forcingPath, "(own.State != Pending && !own.awaitsConfirmation())", "own.State != Pending"}},
 	"11_copy_without_a_signature_is_kept":      {{forcedCopyPath, "next.Signature != (protocol.Signature{}) {", "true {"}},
 	"12_limit_ignores_chained_signatures":      {{forcedCopyPath, "{sent, r.ChainedVersions, r.CopyVersions}", "{sent, r.CopyVersions}"}},
@@ -40,7 +40,7 @@ var forcedCopyMutants = map[string][]patch{
 	"14_abandoned_copy_fails":                  {{forcedCopyPath, "own.HasForcedCopy = true;", "own.HasForcedCopy = false;"}},
 	"14_canceled_deletion_is_forced":           {{forcingPath, " && !own.IsStopped && ", " && "}, {forcingPath, "(own.State != Pending && ", "(own.State != Pending && own.State != Withdrawn && "}},
 	"14_pruned_copy_blocks_its_key":            {{outboxPath + "history.go", "f.hasUnresolvedCopy() && h.isMissing(version)", "false"}},
-	"14_backup_is_not_searched_for_later_copy": {{outboxPath + "table.go", "(o.needsForcing(loaded) || len(queue.forcings) > 0) &&", "false &&"}},
+	"14_backup_is_not_searched_for_later_copy": {{outboxPath + "table.go", "o.needsForcing(loaded) &&", "false &&"}},
 }
 
 func TestForcedCopyMutantsAreCaught(t *testing.T) {
