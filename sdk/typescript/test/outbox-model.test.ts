@@ -360,6 +360,19 @@ test("the searches of several keys follow each other", (context) =>
     );
   }));
 
+test("a reopened client fetches no holder of a version that the key's forced record has skipped", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, deleteKey } = openHealthyModel();
+    Object.assign(provider, { hasFormat2: true, hasMembers: true });
+    provider.writeAsOtherClient(key, "01".repeat(32));
+    provider.outageEndsAt = Date.now() + 5000;
+    await assert.rejects(deleteKey(tab, 4500), { code: "unknown_outcome" });
+    tab.scope.cancel(new Error("the tab was closed"));
+    const [reopened, holderQueries] = [model.openTab(false), context.mock.method(provider, "fetchHolder")];
+    await resendPending(reopened, reopened, key);
+    assert.deepEqual([getElement(reopened.outbox.listRecords(), 0).state, holderQueries.mock.callCount()], ["receipted", 0]);
+  }));
+
 test("the search for a retry fits a call on a slow link", (context) =>
   runInVirtualTime(context, async () => {
     const { model, provider, key, deleteKey, createPendingWrite } = openHealthyModel();

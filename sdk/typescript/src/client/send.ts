@@ -4,7 +4,7 @@ import { getElement, isFulfilled, splitIntoChunks } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import { narrowProof } from "../protocol/merkle.js";
 import { listViews, verifyWrite, WriteRequest, WriteResponse } from "../protocol/receipt.js";
-import { ACTIVATION_KEY, describeVersion, hasFormat2, type Write } from "../protocol/write.js";
+import { ACTIVATION_KEY, describeVersion, getPreviousVersion, hasFormat2, type Write } from "../protocol/write.js";
 import { StatusError } from "../routing/status-error.js";
 import type { Context } from "./context.js";
 import type { Exchanger } from "./exchange.js";
@@ -253,9 +253,11 @@ export class Sender {
     }
     const savedReceipts: WriteReceipt[] = [];
     for (const { key, searchedVersions, previousWrites } of searches) {
-      const keyVersion = holders.find(({ write }) => write.key === key)?.write.version ?? 0;
+      const record = holders.find(({ write }) => write.key === key)?.write;
+      const keyVersion = record?.version ?? 0;
+      const previousVersion = record ? getPreviousVersion(record) : 0; // A forced record holds the versions that it has skipped.
       for (const batch of splitIntoChunks(
-        searchedVersions.filter((version) => version < keyVersion).reverse(),
+        searchedVersions.filter((version) => version <= previousVersion).reverse(),
         MAX_CONCURRENT_HOLDER_QUERIES,
       )) {
         const fetched = await Promise.all(batch.map((version) => history.fetchHolder(scope, tickReceipt.head, key, version)));
