@@ -62,7 +62,7 @@ A deletion without a version gets its entry with its first copy. That entry is a
 | L = M + 1 first, and L = 0 once the members have seen that | Chosen. It costs a signature, a commit, a round and a second slot at the members |
 | No copy without a limit | Rejected. Two unchained puts that the provider has kept would void the deletion of a client that has no version, which [was fixed before](bug-forced-deletion-gaps.md) |
 | Give up a copy once 2f + 1 members deny holding it | Rejected. A faulty member may hold it, and it would remove the client's next put |
-| Take a member's log for proof of another holder | Built first. That log can end with a proposal that the server abandons. `has_operation` is now true until the holder is signed or confirmed |
+| Take a member's log for proof of another holder | Built first. That log can end with a proposal that the server abandons. For an offer, `has_operation` is now true until the holder is signed or confirmed. [Doing so for every request lost a write](bug-unconfirmed-put-taken-for-own.md) |
 | Sign no higher limit while the copy is acknowledged | Taken from the enforcer. A member acknowledges a void copy until a confirmed head drops it, so the limit never rose during an outage. It now rises once a second |
 | Let a backlogged deletion wait for the members before it fails | Built first. With unreachable members, 0 of the last 30 calls of a TypeScript backlog succeeded, against 30 of 30 without it |
 | More than 16 deletions at once | Not changed. A slot is held for two or three round trips, every deletion now gets its turn after its call too, and one withheld copy already stops all confirmations. Without the bound, [a short stall forces a whole batch](bug-forcing-amplified-a-stall.md) |
@@ -115,5 +115,7 @@ Around the first pair the machine was busy: the imports of both clients also too
 | A successor gets no copy without a caller before a confirmed read | The members show only a version, and the successor may have given a lost version to a later write. A migration applies every acknowledged copy itself |
 | A copy without a limit that no member has, after two other writes | Only a tombstone at or above V ends it. Offering it unasked would delete a later write, and forgetting it would expose the client's next put. So it waits for a caller that is about to replace the record anyway |
 | A blocked store forces nothing | An unstored copy is the cause of three of the nine bugs |
-| A backup from before the copy can cancel the deletion | It has the same bytes as a store that never forced. It does search every later version, so it never fails a deletion that has applied |
+| A backup from before the copy can cancel the deletion | It has the same bytes as a store that never forced. It does search the versions that such a copy could hold |
+| A conditional deletion behind an unresolved write of its own client is not forced | Open, and no fix was tried. Only the provider's answer resolves that write, on which the condition depends. The members' state could often decide it. `TestConditionalDeletionIsForcedBehindARefusedPut` is the expected failure |
+| With one silent member, a client forces 16 deletions a second | Open, and no fix was tried. Each first query waits 1 s for that member while it holds a slot, because the first 2f + 1 claims may be low. `TestQueryIsDecidedWithoutASilentMember` is the expected failure |
 | Entry format 1 | Its clients cannot decode a forced entry. `tallyrod upgrade` ends that |

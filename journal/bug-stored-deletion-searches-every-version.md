@@ -1,0 +1,13 @@
+# A stored deletion searched every later version of its key
+
+**Found by** an independent, model-run test of the [new forcing](forced-deletions-in-the-outbox.md), on real processes.
+
+**Symptom.** Behind 5,000 writes of another client, it was still `pending` after 7,916 requests. A rerun of `delete --file` after an outage timed out on a link of 100 ms. Both were new.
+
+**Cause.** The store may be a backup whose original forced the deletion, so the search had no upper bound. The Go client also fetched the holders one key after another, including versions that the key's forced record had skipped.
+
+**Fix.** A copy without a caller can replace only the holder of the deletion's version, or that holder's chain, so the search ends there. The Go client searches 16 keys at once, and no version that the record holds.
+
+**Cost.** An inspection has up to 272 requests in flight.
+
+**Tests.** `TestStoredDeletionFailsWithoutSearchingEveryVersion` and `TestRestoredBackupDoesNotDeleteTwice`.
