@@ -8,6 +8,8 @@
 
 **Fix.** A copy without a caller can replace only the holder of the deletion's version, or that holder's chain, so the search ends there. The Go client searches 16 keys at once, and no version that the record holds.
 
+**Still open.** Each version of that chain is fetched. Behind a chain of 100 pipelined puts, the deletion now fails after 1.6 s and 263 requests, against 0.3 s and 5 in 0.4.0. A later holder's `chain_depth` could skip them, but no rule verifies it.
+
 **Cost.** An inspection has up to 272 requests in flight.
 
 **Tests.** `TestStoredDeletionFailsWithoutSearchingEveryVersion` and `TestRestoredBackupDoesNotDeleteTwice`.
