@@ -25,4 +25,18 @@ The model got four members, one of which lies, outages of the servers and longer
 - [A search was not woken](bug-typescript-search-is-not-woken.md).
 - A wrong lead: a copy applied after its deletion had failed. The model's log checked the registration's version, but not its signer.
 
+## One long run
+
+A run of 100,000 seeds was stopped at 48,000, for lack of CPU time: 39,000 with forced deletions, and 2,250 of each other kind. It used `MODEL_FIRST_SEED` from 10,000 on, and a faster stand-in for the test runner. The core changed twice meanwhile, and once more afterwards. No write applied twice, out of order, or after a definite error.
+
+| Report | Seeds | Assessment |
+| --- | --- | --- |
+| `superseded`, although the holder of its version is retained | 20 | The two similar seeds that were read had a reload and a successor log. One was the known issue of a pruned lower version, and the other fits it. These 20 were not read |
+| A condition is ignored on low disks | 8 | The one that was read was rule 7, which moves a conditional deletion down behind a refused put. The model's check does not know that rule |
+| A write replaces a later one of another client | 2 | The check was wrong: the members already held the copy, and the write followed its tombstone. It now compares the times of the offer and of that write |
+| A confirmed write is `superseded` | 1 | [A bug](bug-typescript-forgets-late-confirmation.md), fixed |
+| A receipt is not in the log | 1 | The model's lossy migration had dropped a saved write |
+
+The run did not find that an unsigned record passed for the client's earlier write, because the model's members had no such records. An independent, model-run test did. That test also found that the model excused every conflict of a key with a copy. It now excuses only the writes that precede one.
+
 **Cost.** In four alternating runs on 4 busy cores, the median of sequential puts in Node.js was 37 to 46 ms before and 38 to 49 ms after. Deletions took 35 to 51 and 36 to 48 ms, and 200 concurrent puts of one key 5.0 to 5.6 and 4.9 to 6.2 s. Three runs beside other work were worse for the port twice, by up to 60%. The bundle grew from 69.2 to about 74 KB gzipped, with this round's other fixes. The IndexedDB database has version 4, because an older tab cannot read an entry with a copy.
