@@ -12,3 +12,5 @@ A temporary server borrows the listener, because routes cannot be added to one t
 **Cost.** A probe's connection is closed once, when the real server takes over.
 
 **Test.** `TestNodeThatWaitsForItsLogAnswersProbes`.
+
+**A bug of the fix.** The full CI showed an EOF in `TestNodeWithAFailingDiskIsNotReady`: when a node began to serve, it closed the connections of the early server, also one whose probe was in flight. That server now answers one request on each connection, and its last connections get a second to end (`TestProbeInFlightIsAnsweredAfterTheMountsStop`).
