@@ -166,28 +166,35 @@ func (c *Client) markOnlineKey() {
 	c.isOnlineKey.Store(true)
 }
 
-// repeatAsOwner repeats the mutations that have failed because the signing key is no publisher's, if it turns out to be an online key.
-func (c *Client) repeatAsOwner(ctx context.Context, mutations []Mutation, results []WriteResult) {
-	var denied []Mutation
+// repeatAsOwner repeats the mutations of one request that have failed because the signing key is no publisher's, if it turns out
+// to be an online key. It updates results, and returns the error that ended the repetition.
+func (c *Client) repeatAsOwner(ctx context.Context, mutations []outbox.Mutation, results []outbox.Result) error {
+	var denied []outbox.Mutation
 	var indexes []int
 	for index, result := range results {
-		if (result.State == "" || result.State == WriteFailed) && errors.Is(result.Err, ErrUnauthorized) {
-			denied, indexes = append(denied, mutations[index]), append(indexes, index)
+		if state := WriteState(result.State); (state == "" || state == WriteFailed) && errors.Is(result.Err, ErrUnauthorized) {
+			mutation := mutations[index]
+			mutation.OperationID = generateOperationID()
+			denied, indexes = append(denied, mutation), append(indexes, index)
 		}
 	}
 	if len(denied) == 0 {
-		return
+		return nil
 	}
 	switch err := c.resolveOwnership(ctx, ErrUnauthorized); {
 	case err == nil:
-		for position, result := range c.applyMutations(ctx, denied) {
+		repeated, cause := c.submitMutations(ctx, denied)
+		for position, result := range repeated {
 			results[indexes[position]] = result
 		}
+		return cause
 	case !errors.Is(err, ErrUnauthorized):
 		for _, index := range indexes {
 			results[index].Err = err
 		}
+		return err
 	}
+	return nil
 }
 
 // GetEntryFormat returns the entry format, 1 or 2, in a confirmed head of the current log.

@@ -2,9 +2,11 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -43,12 +45,7 @@ func (c *Client) writeOne(ctx context.Context, mutation Mutation) (WriteStatus, 
 // DefaultTimeout restarts with each request; once it expires,
 // the mutations of later requests fail with ErrUnavailable.
 func (c *Client) WriteBatch(ctx context.Context, mutations []Mutation) []WriteResult {
-	ctx, wasOwner := c.excludeSignerTime(ctx), c.isOwner()
-	results := c.applyMutations(ctx, mutations)
-	if !wasOwner {
-		c.repeatAsOwner(ctx, mutations, results)
-	}
-	return results
+	return c.applyMutations(c.excludeSignerTime(ctx), mutations)
 }
 
 // GetSignerTime returns how long the client has waited for the crypto.Signer of its signing key. No write's default timeout counts that time.
@@ -64,15 +61,25 @@ func (c *Client) excludeSignerTime(ctx context.Context) context.Context {
 func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []WriteResult {
 	results := make([]WriteResult, len(mutations))
 	valid, indexes := make([]outbox.Mutation, 0, len(mutations)), make([]int, 0, len(mutations))
+	var ownershipErr error
+	if !c.isOwner() && slices.ContainsFunc(mutations, func(mutation Mutation) bool { return errors.Is(c.checkMutation(mutation), ErrUnauthorized) }) {
+		ownershipErr = c.resolveOwnership(ctx, nil)
+	}
 	for index, mutation := range mutations {
 		results[index].Key = mutation.Key
 		if results[index].Err = c.checkMutation(mutation); results[index].Err == nil {
 			valid, indexes = append(valid, copyMutation(mutation)), append(indexes, index)
+		} else if errors.Is(results[index].Err, ErrUnauthorized) {
+			results[index].Err = cmp.Or(ownershipErr, results[index].Err)
 		}
 	}
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
+		wasOwner := c.isOwner()
 		submitted, cause := c.submitMutations(ctx, valid[:count])
+		if !wasOwner { // The next request may have later mutations of these keys.
+			cause = cmp.Or(c.repeatAsOwner(ctx, valid[:count], submitted), cause)
+		}
 		for position := range submitted {
 			results[indexes[position]] = WriteResult{WriteStatus: newWriteStatus(&submitted[position].Status), Err: submitted[position].Err}
 		}
