@@ -299,6 +299,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Concurrent puts collapsed on the client's commit mutex](bug-puts-collapse-on-the-commit-mutex.md)
 - Bug: [The time in `ssh-agent` counted as a failure of the service](bug-signer-time-counts-as-outage.md)
 - Bug: [Two clients that put and deleted one key stalled it for 4 s at a time](bug-two-writers-stall-one-key.md)
+- Bug: [The first batch of an online key applied out of order](bug-online-key-reorders-a-batch.md)
+- Bug: [A deletion took another client's unconfirmed put for its own](bug-unconfirmed-put-taken-for-own.md)
 
 ## The TypeScript SDK
 
@@ -439,6 +441,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Members hold a backlog of forced deletions](deletion-backlog.md)
 - [Forced deletions in the outbox](forced-deletions-in-the-outbox.md)
 - [A provider that applies a revocation or a policy late](late-changes-of-authority.md)
+- Bug: [Short runs never forced a stored deletion](bug-short-runs-force-no-deletion.md)
+- Bug: [A stored deletion searched every later version of its key](bug-stored-deletion-searches-every-version.md)
 
 ## Migration and upgrades
 
@@ -601,3 +605,4 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [The simulator misses the successor of an empty log](bug-simulator-misses-the-successor-of-an-empty-log.md)
 - Bug: [Tests that fail on starved cores or a slow disk](bug-tests-on-starved-cores-and-slow-disks.md)
 - [The three open results of the full-size runs](open-results-of-the-full-size-runs.md)
+- [What the fixes after the fourth release cost](cost-of-the-fixes-after-0.4.md)
