@@ -21,4 +21,6 @@ An independent, model-run test of the fix found both.
 
 **It deleted confirmed writes of the new key,** 128 to 256 of 4,000 in 3 of 7 runs without a fault. The command checked the signer in a read and then deleted unconditionally, which had been safe only because it revoked every key first. Each deletion now expects the version that was read, and a conflict leads to another read. That needs [forced conditional deletions](forced-deletions-in-the-outbox.md), or a provider could refuse them all. Test: `TestRecordDeletionKeepsAWriteOfTheNewKeyAfterItsRead`.
 
+A further test showed that this condition kept a deletion from being forced behind the owner's own refused write, also for a revoked publisher, whose keys nobody else writes. So it applies only while the publisher has a registered key (`TestRevokedKeysRecordIsDeletedBehindTheOwnersRefusedPut`).
+
 **A rerun failed** once the records were deleted, because a key without records looked misspelled. The command now finds it in the registration's history.

@@ -37,8 +37,10 @@ type bulkDeletion struct {
 
 	allowsMissing bool
 	// signer, unless it is zero, keeps the records that another key has written. The client then needs the fallback to the aggregators.
-	signer   protocol.PublicKey
-	keyCount int
+	signer protocol.PublicKey
+	// isConditional keeps the records that another key writes after their read. Such a deletion is not forced behind the client's own pending write.
+	isConditional bool
+	keyCount      int
 	// earlierWrites has each key's last write in the outbox at the start that has not failed.
 	earlierWrites map[string]client.WriteStatus
 	// mayHaveLostPuts says that a put which a migration lost could create any key.
@@ -179,7 +181,7 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
 		case item.Confirmed && item.Found && !d.signer.IsZero() && item.Signer != d.signer:
-		case !d.signer.IsZero(): // Another key may write meanwhile.
+		case d.isConditional:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true, Conditional: true, ExpectedVersion: item.Version})
 		default:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true})

@@ -89,7 +89,7 @@ func (d *recordDeletion) run(isDryRun bool) (err error) {
 		printProgress(d.command, "%d keys would be deleted", len(records))
 		return printRecords(d.command, records)
 	}
-	deletion, keys := new(bulkDeletion), make([]string, len(records))
+	deletion, keys := &bulkDeletion{isConditional: !listed.Tombstone}, make([]string, len(records))
 	for index, record := range records {
 		deletion.signer, keys[index] = record.Signer, record.Key
 	}

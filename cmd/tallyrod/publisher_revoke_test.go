@@ -229,3 +229,20 @@ func TestRecordDeletionKeepsAWriteOfTheNewKeyAfterItsRead(t *testing.T) {
 	d.expectNoError(putGenuine())
 	c.expectItem(publisher, "demo/key", put.Version, "genuine")
 }
+
+func TestRevokedKeysRecordIsDeletedBehindTheOwnersRefusedPut(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+	d.runWithCode(0, "forged", "put demo/key")
+	d.runCommand("publisher revoke demo --config owner.yaml")
+	d.startOwnerProxies(nodes, func(route string, _ []byte) bool { return strings.HasSuffix(route, "write") })
+	d.runWithCode(exitFailure, "genuine", "put demo/key --config owner.yaml")
+	d.startProcess("publisher revoke demo --config owner.yaml --delete-records")
+	reader := (&ownerCluster{testDirectory: d}).openClient("client.yaml", client.Options{})
+	testutil.WaitUntil(t, commandTimeout, "the record is deleted", func() bool {
+		item, err := reader.Get(t.Context(), "demo/key")
+		return err == nil && !item.Found
+	})
+}
