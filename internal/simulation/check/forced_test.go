@@ -46,6 +46,7 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 		"second copy just above the first":         {[]history.Operation{put, first, overlapping, newOperation(false, skipped+9, 0, 7, 7)}, true},
 		"short skip without a first copy":          {[]history.Operation{put, small, newOperation(false, 9, 0, 7, 7)}, false},
 		"short skip of a prompt deletion":          {[]history.Operation{put, first, newOperation(true, skipped+9, 0, 7, 7)}, false},
+		"short skip of a later slow deletion":      {[]history.Operation{put, first, newOperation(true, skipped+9, 0, 7, 12)}, false},
 		"short skip of a put":                      {[]history.Operation{put, first, newOperation(true, skipped+9, 2, 3, 7)}, false},
 		"read between two copies":                  {[]history.Operation{put, first, overlapping, newOperation(false, skipped+5, 2, 3, 7), newOperation(false, skipped+9, 0, 7, 7)}, false},
 		"second copy that also explains the first": {[]history.Operation{put, newOperation(false, skipped, 0, 4, 4), overlapping, newOperation(false, skipped+9, 0, 7, 7)}, false},

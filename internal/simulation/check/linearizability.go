@@ -96,7 +96,7 @@ func (l *linearizer) checkKey(operations []row) {
 		}
 		isOwnSkip := slices.ContainsFunc(group, isSlowSuccessfulDeletion)
 		isSkipped := version > lowerVersion+minForcedSkip && (isOwnSkip || len(forceable) > 0)
-		if !isSkipped && version > lowerVersion+1 && isOverlappingCopy(group, skipOrigins) {
+		if !isSkipped && version > lowerVersion+1 && l.isOverlappingCopy(group, operations[:start], skipOrigins) {
 			isSkipped, isOwnSkip = true, true
 			forceable = slices.DeleteFunc(forceable, func(deletion row) bool { return deletion.Version == version })
 		}
@@ -136,12 +136,18 @@ func listSkipOrigins(operations []row, lowerVersion uint32) (origins []uint32) {
 
 // isOverlappingCopy reports whether group has a slow or failed deletion whose copy can have been signed before an earlier forced deletion applied.
 // Both then skip from one version, so the second can end any distance above the first.
-func isOverlappingCopy(group []row, skipOrigins []uint32) bool {
-	version := group[0].Version
-	return slices.ContainsFunc(skipOrigins, func(origin uint32) bool { return origin < version && version-origin <= protocol.MaxForcedSkip }) &&
-		slices.ContainsFunc(group, func(operation row) bool {
-			return isSlowSuccessfulDeletion(operation) || (isDeletion(operation) && !operation.IsOK() && operation.GetOutcome() != history.OutcomeConflict)
+// It must have begun before any of the operations with lower versions had shown that skip.
+func (l *linearizer) isOverlappingCopy(group, lower []row, skipOrigins []uint32) bool {
+	return slices.ContainsFunc(group, func(deletion row) bool {
+		if !isDeletion(deletion) || deletion.GetOutcome() == history.OutcomeConflict || (deletion.IsOK() && !isSlowSuccessfulDeletion(deletion)) {
+			return false
+		}
+		return slices.ContainsFunc(skipOrigins, func(origin uint32) bool {
+			return origin < deletion.Version && deletion.Version-origin <= protocol.MaxForcedSkip && !slices.ContainsFunc(lower, func(witness row) bool {
+				return witness.IsOK() && witness.Version > origin && l.getLatestReturn(&witness, deletion.Clock) < deletion.Invoked
+			})
 		})
+	})
 }
 
 // isSlowSuccessfulDeletion reports whether operation took long enough to have been forced.

@@ -11,9 +11,11 @@ import (
 func TestKnownFailingSeeds(t *testing.T) {
 	testutil.RequireLongTests(t)
 	for name, seed := range map[string]uint64{
-		"status understates its lag": 9103303,
-		"conviction lacks the key":   9109410,
-		"successor of an empty log":  13002151,
+		"status understates its lag":           9103303,
+		"conviction lacks the key":             9109410,
+		"honest provider's commitment missing": 9115285,
+		"epoch has no verdict":                 9119489,
+		"successor of an empty log":            13002151,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
