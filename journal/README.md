@@ -606,3 +606,4 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Tests that fail on starved cores or a slow disk](bug-tests-on-starved-cores-and-slow-disks.md)
 - [The three open results of the full-size runs](open-results-of-the-full-size-runs.md)
 - [What the fixes after the fourth release cost](cost-of-the-fixes-after-0.4.md)
+- [Independent checks of the fixes after the fourth release](checks-of-the-fixes-after-0.4.md)

@@ -12,4 +12,13 @@ The previous round of fixes passed every test and made writes 400 times slower, 
 | CPU of all nodes per operation, µs | 95, 90, 92 | 92, 91, 92 |
 | CPU of the clients per operation, µs | 141, 137, 140 | 139, 138, 139 |
 
-Every check passed in all six runs, and no difference exceeds the release's own range. No deletion is forced in this scenario, so it does not time the forcing, and it has no independent clients. Each bug's entry has the costs on other paths.
+A second series, after the repairs that the tests of these fixes led to:
+
+| Figure | `00d058a6` | `985ec9cc` |
+| --- | --- | --- |
+| Operations not completed | 0, 0, 0 | 0, 0, 0 |
+| Read p99, ms | 54, 28, 28 | 29, 27, 28 |
+| Write p99, ms | 101, 83, 82 | 84, 79, 79 |
+| CPU of all nodes per operation, µs | 94, 90, 88 | 90, 85, 87 |
+
+Every check passed in all twelve runs, and the fixes cost nothing that these runs resolve. The first run of each series was the release's, and its slowest. No deletion is forced in this scenario, so it does not time the forcing, and it has no independent clients. Each bug's entry has the costs on other paths.
