@@ -5,16 +5,8 @@ import (
 	"net"
 	"os"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
-)
-
-// The kernel's accept queue is in arrival order. While it has over longAcceptQueue
-// connections, those that have spent acceptQueueTimeout in it are closed unread.
-const (
-	longAcceptQueue    = 100
-	acceptQueueTimeout = time.Second
 )
 
 // deferAcceptSeconds is how long the kernel withholds a connection that has sent no ClientHello.
@@ -75,13 +67,6 @@ func (l *polledListener) Accept() (net.Conn, error) {
 		conn.remoteAddress = net.TCPAddr{IP: remote.Addr[:], Port: remote.Port}
 	}
 	return conn, nil
-}
-
-// hasExpiredInBacklog reports whether the server should close socket, which it has just accepted.
-func (s *Server) hasExpiredInBacklog(socket *polledConn) bool {
-	// Unacked of a listening socket is the length of its accept queue.
-	return time.Duration(getTCPInfo(socket.Control).Last_data_recv)*time.Millisecond > acceptQueueTimeout &&
-		getTCPInfo(s.listener.(*polledListener).socket.Control).Unacked > longAcceptQueue
 }
 
 // isHungUp reports whether the client of a public port has closed socket. The poller may not have seen that yet.

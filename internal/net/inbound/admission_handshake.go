@@ -14,8 +14,9 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-// handshakeQueueTimeout is how long a ClientHello waits for its key exchange.
-const handshakeQueueTimeout = time.Second
+// handshakeQueueTimeout is how long a ClientHello waits for its key exchange. It outlasts one dial of every session, because
+// a refused client dials again or elsewhere, and a refusal costs a fifth of a handshake (journal/handshake-order.md).
+const handshakeQueueTimeout = 8 * time.Second
 
 // unstartedConnsPerSlot keeps a burst of connections in the accept queue, and out of the scheduler's, where it would delay every goroutine.
 const unstartedConnsPerSlot = 32
@@ -32,8 +33,8 @@ const (
 var errHandshakeBacklog = errors.New("the queue of TLS handshakes is too long")
 
 // handshakeQueue bounds the key exchanges that run at once, so that open connections keep their
-// share of the cores. It serves source addresses in turn, and each one's newest handshake first:
-// in arrival order, an overloaded server would work only for clients that have already timed out.
+// share of the cores. It serves source addresses in turn, and each one's oldest handshake first. The first dials
+// of all sessions then precede their further ones, which they close, and a closed connection gets no key exchange.
 type handshakeQueue struct {
 	mutex      sync.Mutex
 	freeSlots  int
@@ -83,12 +84,12 @@ func (q *handshakeQueue) isNodeSource(prefix netip.Prefix) bool {
 }
 
 // admitsSource reports whether a new connection is worth reading. While one rotation takes
-// over half of the timeout, closing it at once costs less and lets its client fail over sooner.
+// over three quarters of the timeout, closing it at once costs less and lets its client fail over sooner.
 func (q *handshakeQueue) admitsSource(prefix netip.Prefix) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	return len(q.sources) < minFloodSources || q.nodeSources.Contains(prefix) ||
-		time.Since(q.rotation.Front().Value.(*handshakeSource).rotationTime) <= handshakeQueueTimeout/2
+		time.Since(q.rotation.Front().Value.(*handshakeSource).rotationTime) <= handshakeQueueTimeout*3/4
 }
 
 // acquireSlot waits for a slot, which the caller must pass to releaseSlot.
@@ -140,7 +141,7 @@ func (q *handshakeQueue) releaseSlot() {
 	q.rotation.MoveToBack(next)
 	source := next.Value.(*handshakeSource)
 	source.rotationTime = time.Now()
-	q.removeWaiter(source, source.waiters.Back()) <- struct{}{}
+	q.removeWaiter(source, source.waiters.Front()) <- struct{}{}
 }
 
 func (q *handshakeQueue) removeWaiter(source *handshakeSource, waiter *list.Element) (granted chan struct{}) {

@@ -10,13 +10,12 @@
 //     Reads from an aggregator go first.
 //   - Handshakes above that delay: Each first waits for 6 times the delay, up to 1 s. On Linux, a connection that its client has closed
 //     gets no key exchange.
-//   - Open connections: max_connections, 16,384 by default, lowered to leave 2,048 descriptors of the process, or half of a limit below
+//   - Open connections: max_connections, 65,536 by default, lowered to leave 2,048 descriptors of the process, or half of a limit below
 //     4,096. A further one evicts the least recently active of 32.
-//   - TLS key exchanges: One for every two cores. Others wait for up to 1 s; source addresses take turns, and each one's newest goes first.
-//     While a turn takes over 0.5 s, new connections are closed unread. Addresses from which a registered node has connected are exempt,
+//   - TLS key exchanges: One for every two cores. Others wait for up to 8 s; source addresses take turns, and each one's oldest goes first.
+//     While a turn takes over 6 s, new connections are closed unread. Addresses from which a registered node has connected are exempt,
 //     and go first.
-//   - Connections not yet accepted: On Linux, while over 100 wait, those that have waited for 1 s are closed. One without a ClientHello is
-//     accepted after 1 s.
+//   - Connections not yet accepted: On Linux, one without a ClientHello is accepted after 1 s.
 //   - Pipelined HTTP/1.1 requests: On Linux, 8 small ones of a connection run at once. Others wait for the earlier responses.
 //   - Unanswered calls: 65,536. A connection with over 64 may hold no more than remain free.
 //   - A stream whose call was refused with 429: Its buffered calls of that route are refused too. On Linux it then waits for one of 1,000
@@ -24,8 +23,9 @@
 //   - Their requests: 256 MiB, of which those of 16 KiB or more may use three quarters. An anonymous body reserves 1 KiB, or up to four
 //     times what has arrived. A request that does not fit closes anonymous connections whose incomplete bodies hold over twice its size, or
 //     have moved under 16 KiB in 2 s.
-//   - HTTP/2 requests, until their responses are read: max_connections, and 100 on one connection. Each holds under 64 KiB beyond the byte
-//     limits, so 1 GiB by default. A further one closes a connection that has over twice as many as its own, or else is reset.
+//   - HTTP/2 requests, until their responses are read: max_connections if it is set, or else 16,384, and 100 on one connection. Each holds
+//     under 64 KiB beyond the byte limits, so 1 GiB by default. A further one closes a connection that has over twice as many as its own,
+//     or else is reset.
 //   - Trailers that such a request announces: Each 128 count as another request. Beyond the limit, the connection is closed.
 //   - One-way frames: None; the stream is closed.
 //   - Unsent responses, tiles included: 256 MiB, and 32 MiB on one connection. Those of up to 512 KiB have a further 64 MiB, and those of

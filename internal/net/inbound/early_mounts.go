@@ -16,7 +16,7 @@ const lingerTimeout = time.Second
 // ServeMounts serves the mounts with prefixes, and gives every call refusal, until stop is called, which must precede Serve.
 // It keeps no HTTP/1 connection alive, so each request after stop reaches Serve.
 func (s *Server) ServeMounts(refusal error, prefixes ...string) (stop func()) {
-	early, stopped := newServer(s.options), make(chan struct{})
+	early, stopped := newServer(s.options, min(s.options.MaxConnections, defaultMaxHTTP2Requests)), make(chan struct{})
 	signalStop := sync.OnceFunc(func() { close(stopped) })
 	early.listener, early.tlsConfig, early.unknownRouteErr = borrowedListener{s.listener, signalStop}, s.tlsConfig, refusal
 	early.httpServer.DisableKeepalive = true

@@ -74,9 +74,6 @@ type poller struct {
 // attachPoller gives conn to one of the server's pollers.
 func (s *Server) attachPoller(ctx context.Context, conn *serverConn) error {
 	socket := conn.Conn.(*polledConn)
-	if s.hasExpiredInBacklog(socket) {
-		return errHandshakeBacklog
-	}
 	fullCount := connsPerPoller
 	if s.writesDirectly {
 		fullCount = connsPerReadingPoller

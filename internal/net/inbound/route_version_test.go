@@ -11,7 +11,7 @@ import (
 
 func TestRouteOfAnotherReleaseIsRefusedWithTheCause(t *testing.T) {
 	var log strings.Builder
-	server, err := Listen("127.0.0.1:0", ServerOptions{Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	server, err := Listen("127.0.0.1:0", ServerOptions{MaxConnections: 16, Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	testutil.RequireNoError(t, err)
 	defer server.Close()
 	for _, route := range []string{nodeRoutePrefix + "cosign", "/v1/read"} {

@@ -25,6 +25,9 @@ import (
 
 const acceptRetryDelay = 20 * time.Millisecond
 
+// With defaultMaxConnections, four aggregators hold a connection for each of 250,000 sessions. An evicted one costs another handshake.
+const defaultMaxConnections, defaultMaxHTTP2Requests = 65536, 16384
+
 // ServerOptions configures a [Server]. A zero limit selects its default.
 type ServerOptions struct {
 	// Key is the TLS identity that clients pin. Nil selects plaintext, which
@@ -47,8 +50,8 @@ type ServerOptions struct {
 	// Logger, if set, reports callers of another release.
 	Logger *slog.Logger
 
-	// MaxConnections bounds open connections, and also HTTP/2 requests (default 16,384). A further
-	// connection evicts one that has been idle for long.
+	// MaxConnections bounds open connections (default 65,536), and also HTTP/2 requests (default 16,384).
+	// A further connection evicts one that has been idle for long.
 	MaxConnections int
 	// MaxCalls bounds unanswered calls (default 65,536).
 	MaxCalls int64
@@ -120,7 +123,8 @@ type Server struct {
 
 // Listen binds address (host:port; port 0 selects a free port).
 func Listen(address string, options ServerOptions) (*Server, error) {
-	options.MaxConnections = cmp.Or(options.MaxConnections, 16384)
+	maxHTTP2Requests := cmp.Or(options.MaxConnections, defaultMaxHTTP2Requests)
+	options.MaxConnections = cmp.Or(options.MaxConnections, defaultMaxConnections)
 	if limit := GetConnectionLimit(); options.MaxConnections > limit {
 		if options.Logger != nil && !options.PeersOnly {
 			options.Logger.Warn("the descriptor limit lowers max_connections", "configured", options.MaxConnections, "effective", limit)
@@ -131,7 +135,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 	options.MaxRequestBytes = cmp.Or(options.MaxRequestBytes, 256<<20)
 	options.MaxResponseBytes = cmp.Or(options.MaxResponseBytes, 256<<20)
 	options.IOTimeout = cmp.Or(options.IOTimeout, 20*time.Second)
-	s := newServer(options)
+	s := newServer(options, min(maxHTTP2Requests, options.MaxConnections))
 	host, _, err := net.SplitHostPort(address)
 	switch {
 	case err != nil:
@@ -152,7 +156,7 @@ func Listen(address string, options ServerOptions) (*Server, error) {
 }
 
 // newServer returns a server without a listener. options has its defaults.
-func newServer(options ServerOptions) *Server {
+func newServer(options ServerOptions, maxHTTP2Requests int) *Server {
 	s := &Server{
 		options: options, routes: map[string]*route{}, conns: map[*serverConn]struct{}{}, versionLog: rate.Sometimes{Interval: versionLogInterval},
 		registeredConnCounts: map[protocol.PublicKey]int{}, handshakes: newHandshakeQueue((runtime.GOMAXPROCS(0) + 1) / 2),
@@ -160,7 +164,7 @@ func newServer(options ServerOptions) *Server {
 	}
 	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
 	s.httpServer = s.newHTTPServer()
-	s.http2Requests = NewHTTP2Limiter(max(options.MaxConnections, maxConcurrentStreams), options.IOTimeout)
+	s.http2Requests = NewHTTP2Limiter(max(maxHTTP2Requests, maxConcurrentStreams), options.IOTimeout)
 	return s
 }
 

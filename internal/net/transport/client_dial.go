@@ -21,7 +21,8 @@ import (
 
 // Each step of a dial has its own timeout.
 const (
-	handshakeTimeout = 5 * time.Second
+	// handshakeTimeout outlasts a node's queue of handshakes, in which a new dial would come last.
+	handshakeTimeout = 10 * time.Second
 	// tunnelTimeout covers a proxy's own name resolution and connection attempts.
 	tunnelTimeout = time.Minute
 )

@@ -32,7 +32,7 @@ type Config struct {
 	// off by default because clients pin the node key through TLS; turn it on
 	// behind a TLS proxy on the same host. journal/transport.md has the CPU it saves.
 	Plaintext bool `yaml:"plaintext,omitempty"`
-	// MaxConnections bounds the open connections of ListenAddress (default 16,384).
+	// MaxConnections bounds the open connections of ListenAddress (default 65,536).
 	MaxConnections uint32 `yaml:"max_connections,omitempty"`
 	// RepeatMLKEM is inbound.ServerOptions.RepeatsMLKEM, which says why it is off by default.
 	RepeatMLKEM bool `yaml:"repeat_mlkem,omitempty"`
