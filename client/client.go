@@ -55,6 +55,8 @@ type Client struct {
 	tickAt time.Duration
 	// callsFinished, if not nil, is closed when a call that waits for its confirmation finishes.
 	callsFinished chan struct{}
+	// reportsDelivered is closed when the session core has no open report, or is nil.
+	reportsDelivered chan struct{}
 	// outbox is nil until the first write.
 	outbox *outboxDriver
 }

@@ -119,6 +119,19 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return answer, nil
 		}),
+		protocol.RouteRelayViolation: handleMessage(func(view *protocol.Checkpoint) (wire.Message, error) {
+			if !m.relays || !m.state.LatestLog().Progress.Convicted {
+				return nil, errMockRefusal
+			}
+			relayed := new(protocol.ViolationNotices)
+			cosigners, members := m.findCosigners()
+			for index, member := range members {
+				if compareView(m.getLog(member), view.TreeHead) == protocol.ViewMatched {
+					relayed.Notices = append(relayed.Notices, cosigners.SignViolationNotice(view.TreeHead, index, member.key))
+				}
+			}
+			return relayed, nil
+		}),
 		protocol.RouteLogStatus: func([]byte) ([]byte, error) {
 			return wire.Encode(protocoltest.ProveLogStatus(m.genesis, m.getLogStatus())), nil
 		},

@@ -31,20 +31,3 @@ func TestOneFailedRelayCallCausesNoDirectAttestation(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, err)
 }
-
-// A conviction ends the cosigning for all sessions at once, and their handshakes then delay the reports of further victims.
-// The mock's servers relay no reports, so the test only requires that a session asks them before it dials an aggregator.
-func TestSessionAsksItsProviderToRelayAReportAfterAConviction(t *testing.T) {
-	f := newFixture(t)
-	f.change(func() { f.relays, f.relaysStatus, f.answersViews = true, true, true })
-	c := f.newClient(client.Options{ContinueAfterViolation: true})
-	expectEqual(t, "confirmed before the conviction", f.get(c, "key").Confirmed, true)
-	f.change(func() { f.publishProgress(func(progress *protocol.Progress) { progress.Convicted = true }) })
-	expectEqual(t, "confirmed after the conviction", f.get(c, "key").Confirmed, false)
-	waitUntil(t, "the view is reported", func() bool { return f.countCalls(protocol.RouteReport, f.nodes...) > 0 })
-	var err error
-	if f.countCalls(protocol.RouteReport, f.servers...) == 0 {
-		err = fmt.Errorf("the aggregators got %d reports and the servers none; expected a relay call first", f.countCalls(protocol.RouteReport, f.aggregators...))
-	}
-	testutil.ExpectFailure(t, err)
-}

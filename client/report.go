@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -21,9 +23,35 @@ const (
 	sharedViewLifetime = protocol.ViewQueryDeadline
 )
 
-// sendReport performs one request of the session core.
-func (c *Client) sendReport(request *session.ReportRequest) {
-	result := c.network.shareReport(request, c.network.callReportRoute)
+// queryViolation performs one request of the session core. An answer after the core's timeout still saves a handshake.
+func (c *Client) queryViolation(log *auditedLog, query *session.ViolationQuery) {
+	var response protocol.ViolationNotices
+	if log.callRelay(c.network.ctx, session.RelayTimeout, &c.affinity, protocol.RouteRelayViolation, wire.Encode(&query.View), &response) == nil &&
+		c.network.status.awaitRecent(c.network.ctx) == nil {
+		query.VerifyResponse(&response)
+	}
+	c.updateSession(func(now time.Duration) { c.session.FinishViolationQuery(now, query) })
+	_ = c.persist() // the next operation repeats a failed commit and reports it
+}
+
+// startReports performs requests of the session core, and ends the dials of earlier ones once it needs none. The caller holds the mutex.
+func (c *Client) startReports(requests []*session.ReportRequest) {
+	if c.reportsDelivered != nil && !c.session.NeedsReports() {
+		close(c.reportsDelivered)
+		c.reportsDelivered = nil
+	}
+	for _, request := range requests {
+		if c.reportsDelivered == nil {
+			c.reportsDelivered = make(chan struct{})
+		}
+		go c.sendReport(request, c.reportsDelivered)
+	}
+}
+
+func (c *Client) sendReport(request *session.ReportRequest, delivered <-chan struct{}) {
+	result := c.network.shareReport(request, func(request *session.ReportRequest) (session.ReportResult, bool) {
+		return c.network.callReportRoute(request, delivered)
+	})
 	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
 	if result != (session.ReportResult{}) && !result.IsOverloaded && c.network.status.awaitRecent(c.network.ctx) == nil {
 		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
@@ -68,16 +96,29 @@ func (n *Network) shareReport(request *session.ReportRequest, call func(*session
 	return result
 }
 
-func (n *Network) callReportRoute(request *session.ReportRequest) (result session.ReportResult, hasTimedOut bool) {
-	ctx, cancel := context.WithTimeout(n.ctx, reportTimeout)
+// callReportRoute gives up if delivered is closed before the request is sent. A member then skips the handshake.
+func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-chan struct{}) (result session.ReportResult, hasTimedOut bool) {
+	parent, supersede := context.WithCancelCause(n.ctx)
+	defer supersede(nil)
+	var isSent atomic.Bool
+	ctx, cancel := context.WithTimeout(transport.WithProgress(parent, func(int) { isSent.Store(true) }), reportTimeout)
 	defer cancel()
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-delivered:
+			if !isSent.Load() {
+				supersede(transport.ErrSuperseded)
+			}
+		}
+	}()
 	var answer protocol.ReportAnswer
 	member, err := n.getNode(request.Cosigners.Group[request.Member])
 	if err == nil {
 		err = member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer)
 	}
 	if err != nil {
-		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}, ctx.Err() != nil
+		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}, errors.Is(ctx.Err(), context.DeadlineExceeded)
 	}
 	return request.VerifyAnswer(&answer), false
 }

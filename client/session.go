@@ -37,9 +37,10 @@ func (c *Client) applyEffects() {
 	for _, query := range effects.ConfirmationQueries {
 		go c.queryConfirmation(c.log, query)
 	}
-	for _, request := range effects.Reports {
-		go c.sendReport(request)
+	for _, query := range effects.ViolationQueries {
+		go c.queryViolation(c.log, query)
 	}
+	c.startReports(effects.Reports)
 	if effects.BoundaryQuery != nil {
 		go c.queryBoundary(c.log, effects.BoundaryQuery)
 	}

@@ -48,6 +48,7 @@ func (a *aggregator) registerRoutes() {
 	server.Handle(api.RouteStage, protocol.MaxMessageBytes, inbound.Blocking(a.handleStage))
 	server.Handle(protocol.RouteView, maxUploadBytes, a.intake.newViewHandler())
 	server.Handle(protocol.RouteReport, maxUploadBytes, a.intake.newReportHandler())
+	server.Handle(protocol.RouteViolation, maxQueryBytes, handleWire(maxProofCalls, a.intake.handleViolation))
 	server.Handle(protocol.RouteRetire, maxQueryBytes, handleWire(maxSigningCalls, a.handleRetire))
 	server.Handle(protocol.RouteForce, maxQueryBytes, handleWire(maxForceCalls, a.handleForce))
 	server.Handle(protocol.RouteVoidedDeletions, maxQueryBytes, handleWire(maxVoidedDeletionsCalls, a.handleVoidedDeletions))

@@ -56,6 +56,7 @@ type Relay struct {
 	attestations   *batcher[*attestationCall]
 	boundaries     *batcher[*inbound.Call]
 	statusRequests *batcher[statusCall]
+	notices        *noticeCache
 	progress       progressFeed
 	status         statusFeed
 
@@ -71,6 +72,7 @@ func New(server *inbound.Server, options Options) *Relay {
 		attestations:   newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
 		boundaries:     newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
 		statusRequests: newBatcher[statusCall](maxPendingStatuses/4, maxPendingStatuses),
+		notices:        newNoticeCache(),
 		nodes:          map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and status requests."}, []string{"route", "result"}),
@@ -81,6 +83,7 @@ func New(server *inbound.Server, options Options) *Relay {
 	server.Handle(protocol.RouteRelayStatus, maxRequestBytes, r.admitStatusRequest)
 	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	if options.Prove != nil {
+		server.Handle(protocol.RouteRelayViolation, maxRequestBytes, r.admitViolationQuery)
 		server.Handle(protocol.RouteProgress, maxRequestBytes, inbound.BlockingWire(r.answerProgress))
 	}
 	return r

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,6 +36,8 @@ type testRelay struct {
 	cosigners *protocol.Cosigners
 	client    *transport.Client
 	relay     *Relay
+	// noticeCount counts the violation notices that the aggregators have signed.
+	noticeCount atomic.Int64
 }
 
 // startRelay gives the first aggregators one of faults each.
@@ -120,6 +123,11 @@ func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected
 	handleWithFault(server, protocol.RouteBoundary, injected, func(nonceRoot *protocol.Hash) (wire.Message, []*protocol.Signature) {
 		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)
 		return &signed, []*protocol.Signature{&signed.Signature}
+	})
+	handleWithFault(server, protocol.RouteViolation, injected, func(view *protocol.TreeHead) (wire.Message, []*protocol.Signature) {
+		r.noticeCount.Add(1)
+		notice := r.cosigners.SignViolationNotice(*view, member, key)
+		return &notice, []*protocol.Signature{&notice.Signature}
 	})
 	handleWithFault(server, protocol.RouteLogStatus, injected, func(*wire.Empty) (wire.Message, []*protocol.Signature) {
 		configuration := r.genesis.Log

@@ -66,6 +66,12 @@ func CompareHead(log Log, view protocol.TreeHead) (protocol.ViewStatus, error) {
 	return protocol.ViewMatched, nil
 }
 
+// MaySignViolation reports whether a member with suspension and log signs the protocol.ViolationNotice for view. Its client then makes no report.
+func MaySignViolation(suspension Suspension, log Log, view protocol.TreeHead) bool {
+	status, err := CompareHead(log, view)
+	return suspension == SuspensionEvidence && err == nil && status == protocol.ViewMatched
+}
+
 // ListUnmatchedViews returns the views that log does not contain, or CodeInvalid if the server did not sign one of
 // them. It is the costly part of handling a peer's views, so the owner of a Core may call it first, on any goroutine.
 // An archived view counts as unmatched. Beyond maxArchivedViews of them, it returns the other views with an error.

@@ -154,6 +154,7 @@ func (c *Core) ReceiveResponse(now time.Duration, call *Call) error {
 	c.recordVersions(call.versions)
 	c.state.Views = c.state.Views.extend(call.Views.Checkpoints, call.checkpoint, call.frontier)
 	if call.hasConfirmation && !c.confirmation.isAwaitingFirstStatus && c.log.isCosigning(call.confirmedSequence) {
+		c.reporter.hasRelayFailed = false
 		c.establishSession(now, call.origin)
 		c.confirmViews(now, call.checkpoint.TreeHead, call.Views.Checkpoints, call.minReadSize)
 	} else {

@@ -110,6 +110,9 @@ func (c *Core) addPendingView(now time.Duration, call *Call, prefixes []protocol
 	if count := len(c.receipts); count >= limits.UrgentReceipts && c.receipts[count-limits.UrgentReceipts].view == added {
 		added.providerAt = now
 	}
+	if c.state.Violation != "" && !c.reporter.hasRelayFailed { // The ViolationQuery replaces the ConfirmationQuery.
+		added.reportAt = min(added.reportAt, added.providerAt)
+	}
 	if call.RequestsConfirmation || c.state.Violation != "" { // The provider would have attached a confirmation, or cannot have one.
 		added.providerAt = Never
 	}

@@ -248,6 +248,7 @@ func TestReplacedAggregatorsConfirmNothingAfterTheHandOver(t *testing.T) {
 func TestSuccessorEndsAWaitingCallAndItsViewIsAttested(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	call, successor := h.readKey(session.PolicyWait, "key"), h.genesis.Log
+	h.collectRequests() // The report is in flight.
 	successor.Sequence, successor.Descriptor.Generation = 1, 1
 	h.UpdateLog(h.now, session.NewLogStatus(h.genesis.ID(), []protocol.LogConfiguration{successor}, nil))
 	expectError(t, call.Err, session.ErrLogReplaced)

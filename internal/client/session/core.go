@@ -78,6 +78,8 @@ type Effects struct {
 	QueryStatus bool
 	// ConfirmationQueries go to the provider: FinishConfirmationQuery.
 	ConfirmationQueries []*ConfirmationQuery
+	// ViolationQueries go to the provider: FinishViolationQuery.
+	ViolationQueries []*ViolationQuery
 	// Reports go to the aggregators: FinishReport.
 	Reports []*ReportRequest
 	// MayResumeReads says that a read which got ErrReadsPaused should start again.

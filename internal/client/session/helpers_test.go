@@ -30,6 +30,8 @@ type harness struct {
 	store       map[string][]byte
 	// minReadSize is that of the cosignatures of member 0.
 	minReadSize uint64
+	// relaysNotices leaves the ViolationQueries to the test. Otherwise the provider refuses them at once.
+	relaysNotices bool
 }
 
 func newHarness(t *testing.T, config session.Config) *harness {
@@ -63,6 +65,12 @@ func expectError(t *testing.T, err, expected error) {
 // collectRequests returns the requests that have no result yet.
 func (h *harness) collectRequests() *session.Effects {
 	effects, r := h.TakeEffects(), &h.requests
+	if r.ViolationQueries = append(r.ViolationQueries, effects.ViolationQueries...); len(r.ViolationQueries) > 0 && !h.relaysNotices {
+		defer h.collectRequests()
+		for len(r.ViolationQueries) > 0 {
+			h.FinishViolationQuery(h.now, takeFirst(h.t, &r.ViolationQueries))
+		}
+	}
 	r.TickAt, r.QueryStatus = effects.TickAt, r.QueryStatus || effects.QueryStatus
 	r.ConfirmationQueries, r.Reports = append(r.ConfirmationQueries, effects.ConfirmationQueries...), append(r.Reports, effects.Reports...)
 	r.LinkQueries, r.Deliveries = append(r.LinkQueries, effects.LinkQueries...), append(r.Deliveries, effects.Deliveries...)

@@ -34,12 +34,14 @@ type reportTally struct {
 	cosigning protocol.MemberSet
 	// minReadSize is the largest that their confirmations need.
 	minReadSize uint64
+	// hasEvidence says that an aggregator holds evidence against the log.
+	hasEvidence bool
 }
 
 func (t *reportTally) addTally(other reportTally) {
 	*t = reportTally{
 		t.signed | other.signed, t.matched | other.matched, t.conflicting | other.conflicting, t.keeping | other.keeping,
-		t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize),
+		t.cosigning | other.cosigning, max(t.minReadSize, other.minReadSize), t.hasEvidence || other.hasEvidence,
 	}
 }
 
@@ -76,9 +78,9 @@ func (r *report) isViewLacked() bool {
 	return r.hasHonestMember(r.signed&^r.matched) && r.cosigners.IsQuorum(r.signed)
 }
 
-// isDecided reports whether calls need wait for no further member. One member alone could withhold a confirmation.
+// isDecided reports whether calls need wait for no further member. One member alone could withhold a confirmation, but evidence ends the cosigning.
 func (r *report) isDecided() bool {
-	return r.isConfirmed() || r.isUnneeded() || r.isViewLacked() || r.hasHonestMember(r.conflicting) ||
+	return r.isConfirmed() || r.isUnneeded() || r.hasEvidence || r.isViewLacked() || r.hasHonestMember(r.conflicting) ||
 		r.hasHonestMember(r.answered|r.late) || r.hasAllMembers(r.answered|r.failed|r.late)
 }
 
@@ -88,7 +90,7 @@ func (r *report) isOpen() bool {
 		return false
 	}
 	// Members that cannot reach each other return only their own cosignatures.
-	mayBeConfirmed := r.cosigning != 0 && r.cosigners.IsQuorum(r.cosigning|protocol.MemberSet(1<<len(r.cosigners.Group)-1)&^(r.answered|r.failed|r.late))
+	mayBeConfirmed := r.cosigning != 0 && !r.hasEvidence && r.cosigners.IsQuorum(r.cosigning|protocol.MemberSet(1<<len(r.cosigners.Group)-1)&^(r.answered|r.failed|r.late))
 	return !r.isDelivered() || (r.isAwaited && !r.isDecided()) || (r.isRequired && mayBeConfirmed)
 }
 
@@ -109,7 +111,6 @@ type ReportResult struct {
 	IsOverloaded bool
 
 	reportTally
-	hasEvidence bool
 }
 
 // VerifyAnswer checks the response. Invalid acknowledgments, cosignatures and evidence count as absent.

@@ -39,6 +39,8 @@ type reportAttempt struct {
 	lateAt       time.Duration
 	// isBusy says that the member is overloaded, or that its peers are and lack the view.
 	isBusy bool
+	// isRelayed says that the requests are ViolationQueries, and that member has no meaning.
+	isRelayed bool
 }
 
 // reporter sends the open reports to one member at a time, and keeps to a member that serves them.
@@ -56,6 +58,8 @@ type reporter struct {
 	repeatAt     time.Duration
 	// waitingSince is when the first of the reports was opened, or the latest one acknowledged.
 	waitingSince time.Duration
+	// hasRelayFailed says that a relayed attempt has left a report open, and that the provider has confirmed no response since.
+	hasRelayFailed bool
 }
 
 // drawDuration returns a random duration below limit.
@@ -116,7 +120,9 @@ func (c *Core) getReportTime() time.Duration {
 // advanceReports starts the next attempt if one is due. Views wait for the running one, so that linked ones share a report.
 func (c *Core) advanceReports(now time.Duration) {
 	r := &c.reporter
-	if r.attempt != nil && now >= c.getLateTime() {
+	if r.attempt != nil && r.attempt.isRelayed && now >= c.getLateTime() {
+		c.endRelayedAttempt()
+	} else if r.attempt != nil && now >= c.getLateTime() {
 		for _, sent := range r.attempt.reports {
 			sent.late |= 1 << r.attempt.member &^ (sent.answered | sent.failed)
 		}
@@ -149,7 +155,9 @@ func (c *Core) startAttempt(now time.Duration) {
 			c.openReports(now, view)
 		}
 	}
-	c.removeClosedReports()
+	if c.removeClosedReports(); c.startRelayedAttempt(now) {
+		return
+	}
 	group, receiptCount, receiptLimit := r.reports[0].cosigners.Group, 0, maxAttemptReceipts
 	if r.failureCount > 0 {
 		receiptLimit = protocol.MaxUploadedReceipts
@@ -182,6 +190,9 @@ func (c *Core) startAttempt(now time.Duration) {
 				c.getEffects().Reports, attempt.pendingCount = append(c.getEffects().Reports, request), attempt.pendingCount+1
 			}
 		}
+	}
+	if r.failureCount > 0 && !c.isClosed { // The members may be slow because a failure of the relay has sent them every session.
+		c.startViolationQueries(attempt.reports)
 	}
 	// A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
 	if r.failureCount >= len(group) && c.state.Violation == "" {
@@ -239,9 +250,13 @@ func (c *Core) areReadsPaused(now time.Duration) bool {
 	return (now-c.reporter.waitingSince > readPauseDelay && slices.ContainsFunc(c.reporter.reports, isUnacknowledged)) || slices.ContainsFunc(c.calls, isOverdue)
 }
 
+// NeedsReports is false while no report is open. The driver then ends the requests that still wait for a connection, and closes their dials.
+func (c *Core) NeedsReports() bool { return slices.ContainsFunc(c.reporter.reports, (*report).isOpen) }
+
 // FinishReport ends request. The driver then calls TrustReport.
 func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result ReportResult) {
 	r, sent := &c.reporter, request.report
+	wasOpen := sent.isOpen()
 	if sent.addTally(result.reportTally); result.signed != 0 {
 		sent.answered |= 1 << request.Member
 	} else {
@@ -255,6 +270,9 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	}
 	request.attempt.isBusy = request.attempt.isBusy || result.IsOverloaded || (result.signed != result.matched && !result.hasEvidence && !sent.isDelivered())
 	c.markReported(sent)
+	if wasOpen && !sent.isOpen() && result.signed != 0 && r.attempt != request.attempt { // A late member has its connection, and the next one may not.
+		r.member = len(sent.cosigners.Group) + request.Member
+	}
 	if request.attempt.pendingCount--; r.attempt == request.attempt && r.attempt.pendingCount == 0 {
 		c.endAttempt(now)
 	}

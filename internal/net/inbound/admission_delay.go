@@ -12,7 +12,7 @@ import (
 
 func getPriority(route string) admission.Priority {
 	switch route {
-	case protocol.RouteReport, protocol.RouteView, protocol.RouteReceipts, protocol.RouteForce:
+	case protocol.RouteReport, protocol.RouteRelayViolation, protocol.RouteView, protocol.RouteReceipts, protocol.RouteForce:
 		return admission.PriorityUrgent
 	// A refusal of one of these delays a revocation, wastes an answered read, or sends its client to the aggregators or validators.
 	case protocol.RouteWrite, protocol.RouteConfirmedWrite, protocol.RouteConfirmation, protocol.RouteLogStatus,

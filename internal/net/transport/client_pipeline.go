@@ -25,7 +25,8 @@ const (
 func isShortCall(route string, request []byte) bool {
 	switch route {
 	case protocol.RouteRead, protocol.RouteConfirmedRead, protocol.RouteWrite, protocol.RouteConfirmedWrite, protocol.RouteConfirmation,
-		protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayStatus, protocol.RouteEdges, protocol.RouteProof:
+		protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayStatus, protocol.RouteEdges, protocol.RouteProof,
+		protocol.RouteRelayViolation, protocol.RouteReport:
 		return len(request) <= maxStartedBytes
 	}
 	return false

@@ -18,7 +18,7 @@ func (s *targetedSession) startFrontEnd() (map[string]string, error) {
 	for route, isWithheld := range map[string]bool{
 		protocol.RouteRead: false, protocol.RouteConfirmedRead: false, protocol.RouteWrite: false, protocol.RouteConfirmedWrite: false,
 		protocol.RouteProof: false, protocol.RouteHolder: false, protocol.RouteProgress: false, protocol.RouteRelayBoundary: false,
-		protocol.RouteConfirmation: true, protocol.RouteRelayAttest: true, protocol.RouteRelayStatus: true,
+		protocol.RouteConfirmation: true, protocol.RouteRelayAttest: true, protocol.RouteRelayStatus: true, protocol.RouteRelayViolation: true,
 	} {
 		server.Handle(route, protocol.MaxMessageBytes, inbound.Blocking(func(ctx context.Context, request []byte) (response []byte, err error) {
 			if isWithheld && s.hasCheated.Load() {

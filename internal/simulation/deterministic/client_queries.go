@@ -62,6 +62,9 @@ func (c *client) startQueries(effects *session.Effects) {
 	for _, query := range effects.ConfirmationQueries {
 		c.queryConfirmation(query)
 	}
+	for _, query := range effects.ViolationQueries {
+		c.queryViolation(query)
+	}
 	for _, request := range effects.Reports {
 		c.sendReport(request)
 	}

@@ -3,6 +3,7 @@ package deterministic
 import (
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -22,6 +23,7 @@ type member interface {
 	// answerReport and answerPush call respond at most once, now or later.
 	answerReport(report reportCall, respond func(*protocol.ReportAnswer))
 	answerPush(source logCopy, start uint64, respond func(*api.CosignResponse))
+	signViolation(query *session.ViolationQuery) (protocol.ViolationNotice, bool)
 	answerBoundary() (protocol.EpochResponse, bool)
 	compareLog(request api.CompareRequest) (*api.LogComparison, bool)
 	// retire takes the owner's sealed retirement and returns the last head.

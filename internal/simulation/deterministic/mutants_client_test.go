@@ -41,7 +41,7 @@ var confirmationMutants = map[string]mutant{
 	"C2_retirement":                  {Suspension, removeSuspension("c.suspension.isRetired")},
 	"C2_missing_view":                {Suspension, removeSuspension("c.hasMissingView()")},
 	"C2_overdue":                     {Suspension, removeSuspension("c.isStillOverdue()")},
-	"C3_ignores_a_conviction":        {Suspension, []patch{{sessionPath + "core.go", "if log.Convicted {", "if false {"}, {sessionPath + "reporter.go", "if result.hasEvidence &&", "if false &&"}}},
+	"C3_ignores_a_conviction":        {Suspension, []patch{{sessionPath + "core.go", "if log.Convicted {", "if false {"}, {sessionPath + "reporter.go", "if result.hasEvidence &&", "if false &&"}, {sessionPath + "report_relay.go", "if query.signers != 0 &&", "if false &&"}}},
 	"C3_ignores_the_retirement":      {Suspension, []patch{{sessionPath + "call.go", "if c.log.Retired &&", "if false &&"}}},
 	"C4_require_returns_unconfirmed": {Confirmation, []patch{{sessionPath + "call.go", "case call.policy == PolicyRequire:", "case false:"}}},
 	"C4_wait_returns_at_once":        {Confirmation, []patch{{sessionPath + "call.go", "call.policy == PolicyWait && !s.lacksQuorum", "false"}}},
@@ -58,5 +58,6 @@ var reportMutants = map[string]mutant{
 	"C3_no_report":            {Timeliness, []patch{{sessionPath + "confirmation.go", "return v.step <= stepProvider ||", "return (v.step <= stepProvider && v.isAwaited) ||"}}},
 	"C3_no_receipts":          {Timeliness, []patch{{sessionPath + "reporter.go", "if offered.view != view ||", "if true ||"}}},
 	"C3_one_member_suffices":  {Timeliness, []patch{{sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.signed != 0 ||"}}},
+	"C3_one_notice_suffices":  {Timeliness, []patch{{"protocol/violation.go", "if !g.IsQuorum(members) {", "if members == 0 {"}, {sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.isUnneeded() || r.hasEvidence || r.cosigners.IsQuorum(r.signed) ||"}}},
 	"C3_forwarder_is_trusted": {Timeliness, []patch{{sessionPath + "report.go", "&acknowledgment) != nil {", "&acknowledgment) != nil && false {"}}},
 }

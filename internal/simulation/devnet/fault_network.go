@@ -170,7 +170,7 @@ func (c *Controller) injectWithholding(ctx context.Context, fault *Fault, observ
 	byNode := map[*deployment.Node]netfault.Faults{}
 	for _, n := range slices.Concat(c.ListNodes(deployment.RoleServer), c.ListNodes(deployment.RoleEdge)) {
 		byNode[n] = netfault.Faults{
-			BlockedInboundRoutes:  []string{protocol.RouteConfirmation, protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayStatus, protocol.RouteProgress},
+			BlockedInboundRoutes:  []string{protocol.RouteConfirmation, protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteRelayStatus, protocol.RouteRelayViolation, protocol.RouteProgress},
 			BlockedOutboundRoutes: []string{api.RouteCosign},
 			SignsUnconfirmed:      true,
 		}
