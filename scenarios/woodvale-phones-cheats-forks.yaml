@@ -18,6 +18,7 @@ readers:
   attest: on_close
   clock_skew: 30s
   connections: independent
+  fails_closed: true
 faults:
   - {at: 8s, kind: withhold_confirmations, duration: 74s}
 cheats:

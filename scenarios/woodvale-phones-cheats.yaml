@@ -18,6 +18,7 @@ readers:
   attest: on_close
   clock_skew: 30s
   connections: independent
+  fails_closed: true
 faults:
   - {at: 20s, kind: withhold_confirmations, duration: 50s}
 cheats:

@@ -49,8 +49,8 @@ To share one scenario among N machines, give each its own --shard and the same
 --start-time, then pass all output directories to 'tallyrod check'.
 
 If the scenario has cheats, shard 0 of several serves only those and the others share
-the traffic. They require no confirmations after the time of the first cheat by the
-server, since a convicted log gets none.
+the traffic. Unless readers.fails_closed is set, they require no confirmations after
+the time of the first cheat by the server, since a convicted log gets none.
 
 With --signing-key it also serves the scenario's cheats against single clients,
 which convict the log for good. With --directory it injects the scenario's ledger

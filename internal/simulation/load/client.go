@@ -64,6 +64,8 @@ func (g *Generator) newClient(index int, phase history.Phase, settings clientSet
 	options.Clock, options.ContinueAfterViolation, options.Confirmation = &c.clock, !settings.failsClosed, g.scenario.Readers.Confirmation
 	if phase != history.PhaseLoad {
 		options.Confirmation = g.getPolicyAfterCheat()
+	} else if g.scenario.Readers.FailsClosed {
+		options.ContinueAfterViolation = false
 	}
 	if options.SigningKey != nil {
 		options.OnWriteState = c.recordWriteState
@@ -114,12 +116,12 @@ func (c *Client) Delete(ctx context.Context, key string) (client.WriteStatus, er
 // GetLastOperation returns the largest operation number that a call has returned.
 func (c *Client) GetLastOperation() uint64 { return uint64(c.lastOperation.Load()) }
 
-// Attest ends the client's session with an attestation.
+// Attest ends the client's session with an attestation. An independent reader closes its SDK client, and returns no results.
 func (c *Client) Attest(ctx context.Context) ([]client.AttestationResult, error) {
 	c.sessionEnd.Store(math.MaxUint32)
 	defer func() { c.sessionEnd.Store(c.lastOperation.Load()) }()
 	if c.isIndependentReader() {
-		defer c.closeSession()
+		return nil, c.closeWithAttestation(ctx)
 	}
 	return c.sendAttestations(ctx)
 }

@@ -1,11 +1,13 @@
 package load
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/scenario"
 )
 
@@ -52,6 +54,29 @@ func TestBlockedSessionEndsOfIndependentClientsDelayNoOther(t *testing.T) {
 		case <-started:
 		case <-timeout:
 			t.Fatalf("%d of %d sessions started to end", startedCount, len(g.readers))
+		}
+	}
+}
+
+func TestIndependentClientsQueueNoCallBeforeItsTimeout(t *testing.T) {
+	const perSecond = 10_000
+	g := &Generator{scenario: &scenario.Scenario{Readers: scenario.Readers{Connections: scenario.ConnectionsIndependent}}, trafficShard: Shard{Count: 1}}
+	if actual, expected := g.newPoolForRate(perSecond, readSpan, minReadsInFlight).maxWorkers, int(perSecond*client.DefaultTimeout.Seconds()); actual < expected {
+		t.Errorf("the pool has %d workers; expected at least %d", actual, expected)
+	}
+}
+
+func TestClientsThatFailClosedRepeatNoOperationAfterACheat(t *testing.T) {
+	for failsClosed, expectedCount := range map[bool]int{false: 2, true: 1} {
+		g := &Generator{scenario: &scenario.Scenario{Readers: scenario.Readers{FailsClosed: failsClosed, Confirmation: client.ConfirmationRequire}}}
+		callCount := 0
+		_ = (&traffic{Generator: g, callCtx: t.Context()}).runOperation(func(context.Context) error {
+			callCount++
+			g.RecordServerCheat()
+			return client.ErrViolation
+		})
+		if callCount != expectedCount {
+			t.Errorf("the operation ran %d times with FailsClosed %t; expected %d", callCount, failsClosed, expectedCount)
 		}
 	}
 }

@@ -109,10 +109,31 @@ func (c *Client) closeSession() {
 	c.device.mutex.Lock()
 	defer c.device.mutex.Unlock()
 	if c.device.network != nil {
-		c.SDK.Abandon()
-		c.device.network.Close()
-		c.SDK, c.device.network = nil, nil
+		c.discardSession()
 	}
+}
+
+// discardSession needs the device's lock and an open session.
+func (c *Client) discardSession() {
+	c.SDK.Abandon()
+	c.device.network.Close()
+	c.SDK, c.device.network = nil, nil
+}
+
+// closeWithAttestation ends an independent reader's session with the SDK's Close, as an application does.
+// Without a session it opens one, which delivers the attestations that an earlier one has stored.
+func (c *Client) closeWithAttestation(ctx context.Context) error {
+	c.device.mutex.Lock()
+	defer c.device.mutex.Unlock()
+	if c.device.network == nil {
+		if err := c.openSession(); err != nil {
+			return err
+		}
+	}
+	defer c.discardSession()
+	err := c.SDK.Close(ctx)
+	c.needsAttestation.Store(err != nil)
+	return err
 }
 
 // isIndependentReader is false for a publisher, which has one session for the whole run.

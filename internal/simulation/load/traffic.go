@@ -24,8 +24,9 @@ const (
 	writeSpan         = 2 * readSpan
 	minReadsInFlight  = 6000
 	minWritesInFlight = 2048
-	// independentSpan is added for independent clients, which do not wait for each other when all their calls take longer.
-	independentSpan = 5 * time.Second
+	// independentSpan is added for independent clients, which do not wait for each other even if all their calls time out.
+	// A queued call would get a new timeout, and so outlive an outage that the call of a real client does not.
+	independentSpan = client.DefaultTimeout
 	maxBacklog      = 10 * time.Second
 	maxQueueLength  = 8 << 20
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
@@ -51,6 +52,7 @@ type traffic struct {
 	start   history.Time
 	// isAtBoundary is set while the clients attest at an epoch boundary.
 	isAtBoundary atomic.Bool
+	saturation   saturationProbe
 }
 
 // Run sends the scheduled operations from start on, whatever their latency.
@@ -80,6 +82,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	boundaryCtx, stopBoundaries := context.WithCancel(ctx)
 	senders.Go(func() { t.sendWrites(ctx) })
 	senders.Go(func() { t.collectGarbage(boundaryCtx) })
+	senders.Go(func() { t.saturation.measure(boundaryCtx) })
 	if s.Readers.Attest == scenario.AttestEpochBoundary {
 		senders.Go(func() { t.attestAtBoundaries(ctx, boundaryCtx) })
 	}
@@ -150,8 +153,11 @@ func (g *Generator) sleepUntil(ctx context.Context, end history.Time, onWake fun
 	return ctx.Err() == nil
 }
 
-// runOperation applies the policy after a cheat. It repeats an operation that the first cheat made fail under ConfirmationRequire.
+// runOperation applies the policy after a cheat, unless the clients fail closed. It repeats an operation that the first cheat made fail under ConfirmationRequire.
 func (t *traffic) runOperation(operation func(context.Context) error) error {
+	if t.scenario.Readers.FailsClosed {
+		return operation(t.callCtx)
+	}
 	if !t.isAfterServerCheat() {
 		if err := operation(t.callCtx); err == nil || !t.isAfterServerCheat() || t.GetPolicy() != client.ConfirmationRequire {
 			return err
@@ -341,5 +347,8 @@ func (t *traffic) startProgress() (stop func()) {
 		}
 		previousCount = completedCount
 		t.printProgress("%s", line)
+		if warning := t.saturation.takeWarning(progressInterval); warning != "" {
+			t.printProgress("load: %s", warning)
+		}
 	})
 }

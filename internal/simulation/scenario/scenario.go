@@ -157,7 +157,10 @@ type Readers struct {
 	BoundarySpread time.Duration `yaml:"boundary_spread"`
 	// ClockSkew bounds the uniform offset of each client's clock.
 	ClockSkew time.Duration `yaml:"clock_skew"`
-	// Confirmation, Connections and RoundTrip apply to the publishers too.
+	// FailsClosed gives the clients the SDK's default reaction to a violation, which ends their operations. Otherwise they set
+	// ContinueAfterViolation, and require no confirmation after the first cheat by the server, so that the traffic continues.
+	FailsClosed bool `yaml:"fails_closed"`
+	// FailsClosed, Confirmation, Connections and RoundTrip apply to the publishers too.
 	Confirmation client.ConfirmationPolicy `yaml:"confirmation"`
 	Connections  ConnectionMode            `yaml:"connections"`
 	// RoundTrip is empty, or the least and the greatest emulated round trip of an independent client.
@@ -188,12 +191,16 @@ type Expect struct {
 }
 
 // GetMinCompletedFraction returns expect.completed_fraction. The default is 0.999, or 0
-// if a fault hits the servers, because any share of the load may then fall into an outage.
+// if a fault hits the servers, because any share of the load may then fall into an outage,
+// or if the clients fail closed at a cheat.
 func (s *Scenario) GetMinCompletedFraction() float64 {
 	if s.Expect.CompletedFraction != nil {
 		return *s.Expect.CompletedFraction
 	}
 	if slices.ContainsFunc(s.Faults, func(fault Fault) bool { return fault.Role == RoleServer || fault.Kind == FaultRestartCluster }) {
+		return 0
+	}
+	if s.Readers.FailsClosed && slices.ContainsFunc(s.Cheats, func(cheat Cheat) bool { return cheat.Kind.IsByServer() }) {
 		return 0
 	}
 	return 0.999
