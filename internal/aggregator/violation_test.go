@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 func TestViolationNoticeNeedsEvidenceAndAMatchedView(t *testing.T) {
@@ -14,13 +15,13 @@ func TestViolationNoticeNeedsEvidenceAndAMatchedView(t *testing.T) {
 	view := c.server.writeKey("key", "revoked")
 	c.waitForCosignature(0, view.Size)
 	var notice protocol.ViolationNotice
-	if err := c.callAggregator(0, protocol.RouteViolation, &view.TreeHead, &notice); !protocol.HasCode(err, protocol.CodeUnavailable) {
+	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&view.TreeHead)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Fatalf("the error without evidence is %v; expected CodeUnavailable", err)
 	}
 	c.sendReport(0, served.Checkpoint, served)
-	c.waitUntil("a notice for the matched view", func() bool { return c.callAggregator(0, protocol.RouteViolation, &view.TreeHead, &notice) == nil })
+	c.requireNoError(c.callAggregator(0, protocol.RouteViolation, &view.TreeHead, &notice))
 	c.requireNoError(c.getCosigners().VerifyViolationNotice(view.TreeHead, &notice))
-	if err := c.callAggregator(0, protocol.RouteViolation, &served.Checkpoint.TreeHead, &notice); !protocol.HasCode(err, protocol.CodeUnavailable) {
+	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&served.Checkpoint.TreeHead)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Fatalf("the error for the victim's view is %v; expected CodeUnavailable", err)
 	}
 }
