@@ -25,6 +25,8 @@ const maxConcurrentSearches = 16
 type observedRecord struct {
 	log         *auditedLog
 	observation protocol.Observation
+	// isSaved says that the log of the read is saved, and perhaps not confirmed.
+	isSaved bool
 }
 
 // observeDurableRecords returns the records of keys in a log that every successor includes. That is a confirmed log, or,
@@ -42,6 +44,7 @@ func (c *Client) observeDurableRecords(ctx context.Context, keys []string) ([]ob
 		if _, err = c.network.WaitUntilSaved(ctx, WriteStatus{Receipt: receipt}); err != nil {
 			err = fmt.Errorf("%w: the read of key %q is not saved: %s", ErrUnconfirmed, tick.Key, err.Error())
 		}
+		records[index].isSaved = err == nil
 	}
 	return records, err
 }
@@ -112,7 +115,7 @@ func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
 	if err != nil {
 		return err
 	}
-	finished := outbox.ReadFinished{Call: call.id}
+	finished := outbox.ReadFinished{Call: call.id, IsSaved: observed[0].isSaved}
 	if first := &observed[0]; first.observation.Key == protocol.ActivationKey && first.log.IsActivation(first.observation.Record()) {
 		c.changeOutbox(func(*outboxDriver) {
 			if err = c.checkResponseLog(first.log); err == nil {
@@ -150,7 +153,7 @@ func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
 	c.changeOutbox(func(*outboxDriver) {
 		if err = c.checkResponseLog(observed[0].log); err == nil {
 			for _, observation := range observations {
-				finished.Holders = append(finished.Holders, c.newHolder(observation, true))
+				finished.Holders = append(finished.Holders, c.newHolder(observation))
 			}
 			c.handleOutboxEvent(finished)
 		}

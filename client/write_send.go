@@ -88,16 +88,16 @@ func (c *Client) newSendAnswer(call *outboxCall, exchange *sessionCall, response
 		}
 	}
 	for _, observation := range session.ObserveHolders(response, c.journal != nil) {
-		answer.Holders = append(answer.Holders, c.newHolder(&observation, exchange.IsConfirmed))
+		answer.Holders = append(answer.Holders, c.newHolder(&observation))
 	}
 	return answer
 }
 
-// newHolder converts a verified observation, and logs it as an operation if it resolves a write of the client. The caller holds the mutex.
-func (c *Client) newHolder(observation *protocol.Observation, isConfirmed bool) outbox.Holder {
+// newHolder converts a verified observation, and logs it as an operation if it can resolve a write of the client. The caller holds the mutex.
+func (c *Client) newHolder(observation *protocol.Observation) outbox.Holder {
 	write, head := observation.Record(), observation.Checkpoint.TreeHead
 	holder := outbox.Holder{Write: *write, Receipt: outbox.Receipt{Log: c.log.ID, Head: head, Index: observation.Index, LeafHash: observation.Entry.LeafHash()}}
-	if c.outbox.NeedsReceipt(write, isConfirmed) {
+	if c.outbox.NeedsReceipt(write) {
 		holder.Operation = c.logOperation(&protocol.Operation{IsWrite: true, Key: write.Key, Version: write.Version, ValueHash: write.ValueHash, Head: head})
 		c.storeObservation(holder.Operation, observation)
 	}

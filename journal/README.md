@@ -258,6 +258,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A cancellation signed a copy of an unconfirmed value](bug-cancellation-copies-unconfirmed-value.md)
 - Bug: [A cancellation reported the opposite of what happened](bug-cancellation-outcome.md)
 - Bug: [ContinueAfterViolation believed an unconfirmed conflict](bug-continue-trusts-conflict.md)
+- Bug: [A resent chained write was not recognized without a confirmation](bug-resent-chained-write.md)
 - Bug: [Writes of a hot key time out on a slow cluster](bug-hot-key-writes-time-out.md)
 - Bug: [The writes of a busy key kept failing after an overload](bug-key-backlog-never-ends.md)
 - Bug: [Later commands never delivered a large pending write](bug-large-pending-write.md)

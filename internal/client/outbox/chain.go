@@ -1,6 +1,10 @@
 package outbox
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // In entry format 2, a queued write may also be sent with a chained signature, which names the signature of the previous write as its
 // predecessor. That signature applies only if the client's earlier writes hold every version between KnownVersion and its own.
@@ -14,6 +18,14 @@ type chainLink struct {
 
 // mayApply reports whether a server may hold a valid signature of the write.
 func (w *write) mayApply() bool { return !w.IsQueued || !w.ChainedVersions.isEmpty() }
+
+// isChainedForm reports whether holder is the write with one of its ChainedVersions and any predecessor. Each send has another chained
+// signature, and the store has none of them. A forged one gains nothing: a server can put the real one into any unconfirmed log.
+func (w *write) isChainedForm(holder *protocol.Write) bool {
+	expected := w.Write
+	expected.Version, expected.Predecessor, expected.ChainDepth, expected.Signature = holder.Version, holder.Predecessor, holder.ChainDepth, holder.Signature
+	return expected == *holder && !holder.Predecessor.IsZero() && w.ChainedVersions.contains(holder.Version)
+}
 
 // isInFlight reports whether a running request has the write with its present version, binding and registration.
 func (w *write) isInFlight() bool {

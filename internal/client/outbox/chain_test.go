@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // newChainHarness has a log of entry format 2, in which the client has written version 1 of "key".
@@ -190,4 +191,65 @@ func TestBacklogOfEndedCallsDrainsInChains(t *testing.T) {
 	h.resendFor(time.Minute)
 	h.expectEqual("version", len(h.log["key"]), 21)
 	h.expectEqual("request count", h.requestCount, 2)
+}
+
+// answerUnconfirmed ends send with a response that shows holder, and that is never confirmed.
+func (h *harness) answerUnconfirmed(send runningSend, holder protocol.Write) {
+	h.commit()
+	holders := []outbox.Holder{{Write: holder, Receipt: newReceipt(h.config.Log, &holder), Operation: 7}}
+	h.handle(outbox.SendAnswered{Call: send.call, Holders: holders, Refusals: make([]error, len(send.request.Writes))})
+	h.handle(outbox.SendFinished{Call: send.call})
+	h.commit()
+}
+
+// resendAppliedChainedWrite applies version 3 with its chained signature, loses that response, and starts the resend with the ordinary one.
+func (h *harness) resendAppliedChainedWrite(shouldRestart bool) runningSend {
+	sends := h.startSends("a", "b")
+	h.performSends(sends[0])
+	h.losesResponses = true
+	h.performSends(sends[1])
+	if h.losesResponses = false; shouldRestart {
+		h.commit()
+		h.restart()
+	}
+	h.now += time.Second
+	resend := runningSend{outbox.Background, h.poll(outbox.Background).Request}
+	h.expectEqual("the resend has the applied signature", resend.request.Writes[0].Write == h.log["key"][2], false)
+	return resend
+}
+
+func TestUnconfirmedResponseShowsAnEarlierChainedSignature(t *testing.T) {
+	for _, shouldRestart := range []bool{false, true} {
+		h := newChainHarness(t)
+		resend := h.resendAppliedChainedWrite(shouldRestart)
+		h.answerUnconfirmed(resend, h.log["key"][2])
+		status, _ := h.FindWrite(resend.request.Writes[0].Write.OperationID)
+		h.expectEqual("state, confirmation and operation", fmt.Sprintln(status.State, status.IsConfirmed, status.Operation), "receipted false 7\n")
+	}
+}
+
+func TestUnconfirmedHolderWithAnUnsentVersionIsNoReceipt(t *testing.T) {
+	for _, forgeHolder := range []func(*protocol.Write){
+		func(holder *protocol.Write) { holder.Version++ },
+		func(holder *protocol.Write) { holder.ValueHash[0]++ },
+		func(holder *protocol.Write) { holder.RegistrationVersion++ },
+		func(holder *protocol.Write) { holder.Binding.OriginGeneration++ },
+	} {
+		h := newChainHarness(t)
+		resend, holder := h.resendAppliedChainedWrite(false), h.log["key"][2]
+		forgeHolder(&holder)
+		h.answerUnconfirmed(resend, holder)
+		h.expectEqual("states", h.listStates(), "[receipted receipted pending]")
+	}
+}
+
+func TestInspectionOfASavedLogSavesTheWrite(t *testing.T) {
+	h := newChainHarness(t)
+	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodeForbidden}
+	send := h.startSends("a")[0]
+	h.performSends(send)
+	h.replayReceived()
+	inspection := h.poll(send.call).Request
+	h.handle(outbox.ReadFinished{Call: send.call, Holders: listHolders(inspection, h.config.Log, h.log, h.prunedVersions), IsSaved: true})
+	h.expectEqual("state", h.finishCall(send.call)[0].State, outbox.Saved)
 }

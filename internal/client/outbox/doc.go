@@ -20,6 +20,7 @@
 //     unconditional one is also sent behind a running request, with a second signature that names the previous write as its predecessor.
 //     That applies only if the client's earlier writes hold every version above its known one, so at most one signature of a write applies.
 //     Until a confirmed log shows another holder of one of those versions, the write counts as sent. Rule 6 ignores its refusal.
+//     Any response that shows the write with one of its chained versions is its receipt, whichever signature the request had.
 //     No chain starts behind a write that has another known version, or whose call has ended while the key's latest send has no receipt.
 //     A key has up to 256 writes of up to 32 KiB in flight. Each SDK puts them in
 //     up to 6 requests, which calls with the same confirmation policy share. Any other call

@@ -94,6 +94,8 @@ type ReadFinished struct {
 	Holders []Holder
 	// SavedReceipts are those of the searches' previous receipts that their log has saved.
 	SavedReceipts []Receipt
+	// IsSaved says that the log of an Inspect is saved, and perhaps not confirmed.
+	IsSaved bool
 }
 
 // ValueFetched ends a request of kind FetchValue.

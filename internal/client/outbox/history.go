@@ -17,6 +17,8 @@ type history struct {
 	searchedVersions []uint64
 	// isConfirmed says that the log is confirmed or saved. Any other decides nothing about a write but the holder itself.
 	isConfirmed bool
+	// isSaved says that the receipts of the holders are saved.
+	isSaved bool
 	// isExhaustive says that no node is left to ask for the missing versions.
 	isExhaustive bool
 }
@@ -38,16 +40,16 @@ func (h *history) isMissing(version uint64) bool {
 	return isSearched && len(h.holders) > 0 && version < h.holders[len(h.holders)-1].Write.Version && !h.hasHolder(version)
 }
 
-// NeedsReceipt reports whether holder is an unresolved write of this outbox. isConfirmed is that of its log.
-func (o *Outbox) NeedsReceipt(holder *protocol.Write, isConfirmed bool) bool {
-	own := o.findOwnWrite(holder, isConfirmed)
+// NeedsReceipt reports whether holder can resolve a write of this outbox, at once or when its log is confirmed.
+func (o *Outbox) NeedsReceipt(holder *protocol.Write) bool {
+	own := o.findOwnWrite(holder, true)
 	return own != nil && (own.isActive() || own.IsStopped)
 }
 
 // findOwnWrite also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid.
 func (o *Outbox) findOwnWrite(holder *protocol.Write, isConfirmed bool) *write {
 	own := o.writesByID[holder.OperationID]
-	if own != nil && (own.Write == *holder || (own.sentWrite == *holder && own.ChainedVersions.contains(holder.Version)) ||
+	if own != nil && (own.Write == *holder || own.isChainedForm(holder) ||
 		(isConfirmed && own.Write.Key == holder.Key && own.Write.Signer == holder.Signer && own.Write.ValueHash == holder.ValueHash)) {
 		return own
 	}
@@ -57,7 +59,7 @@ func (o *Outbox) findOwnWrite(holder *protocol.Write, isConfirmed bool) *write {
 // recordHistory takes the client's own holders first, so that no conflict stops a write that has applied with another version.
 func (o *Outbox) recordHistory(queue *keyQueue, h history) {
 	for index := range h.holders {
-		o.recordHolder(queue, &h.holders[index], h.isConfirmed)
+		o.recordHolder(queue, &h.holders[index], h.isConfirmed, h.isSaved)
 	}
 	if !h.isConfirmed {
 		return
@@ -107,7 +109,7 @@ func (o *Outbox) recordSkippedVersions(queue *keyQueue, holder *protocol.Write) 
 }
 
 // recordHolder gives holder its receipt if it is the client's own, and lets the client's later writes replace it.
-func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool) {
+func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed, isSaved bool) {
 	own := o.findOwnWrite(&holder.Write, isConfirmed)
 	switch {
 	case own == nil && isConfirmed && o.HasFormat2(): // The response also has the key's latest entry.
@@ -119,8 +121,11 @@ func (o *Outbox) recordHolder(queue *keyQueue, holder *Holder, isConfirmed bool)
 		if own.Write = holder.Write; isConfirmed && o.isForEarlierLog(own) {
 			o.recordPredecessors(queue, own, holder.Receipt)
 		}
-		own.Operation, queue.isDraining = holder.Operation, true
-		o.recordReceipt(queue, own, Receipted, holder.Receipt, isConfirmed)
+		state := Receipted
+		if own.Operation, queue.isDraining = holder.Operation, true; isSaved {
+			state = Saved
+		}
+		o.recordReceipt(queue, own, state, holder.Receipt, isConfirmed)
 		// An earlier client of the store may have had the receipts of chained writes above a loaded one.
 		if queue.version = max(queue.version, holder.Write.Version); !own.isLoaded || !o.HasFormat2() || o.isVersionFresh(queue.key) {
 			o.recordVersion(queue.key, queue.version)

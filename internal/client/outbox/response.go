@@ -151,7 +151,7 @@ func (e ReadFinished) apply(o *Outbox) {
 		queue := o.changeQueue(search.Key)
 		registrationKey, _ := protocol.GetRegistrationKey(search.Key)
 		found := inspection{
-			history: history{holders: holders[search.Key], searchedVersions: search.Versions, isConfirmed: true},
+			history: history{holders: holders[search.Key], searchedVersions: search.Versions, isConfirmed: true, isSaved: e.IsSaved},
 			record:  records[search.Key], registrationVersion: records[registrationKey].GetVersion(),
 			isRegistered: o.recordRegistration(registrationKey, records[registrationKey]),
 		}

@@ -158,6 +158,9 @@ func encodeError(err error) map[string]any {
 
 var tracedTests = []func(*testing.T){
 	TestCancellationCopiesTheCurrentValue,
+	TestUnconfirmedResponseShowsAnEarlierChainedSignature,
+	TestUnconfirmedHolderWithAnUnsentVersionIsNoReceipt,
+	TestInspectionOfASavedLogSavesTheWrite,
 	TestConditionalDeletionAppliesBehindAPutWithoutSpace,
 	TestConfirmedWriteKeepsItsReceiptInASuccessor,
 	TestWriteThatAnEarlierLogSavedIsSaved,

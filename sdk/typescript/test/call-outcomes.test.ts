@@ -4,7 +4,7 @@ import { after, test } from "node:test";
 import { Client, MemoryStore, type Signer, type Store, type Transport, type WriteStatus } from "../src/index.js";
 import { openClient, openDirectoryStore, sendWithNode } from "../src/node.js";
 import { concatBytes } from "../src/protocol/bytes.js";
-import { catchUnknownOutcome, failRequest, interceptRequests, loadSigner, openTestClient } from "./clients.js";
+import { catchUnknownOutcome, failRequest, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { copyStore } from "./copy-store.js";
 import { Devnet, runProgram, waitUntil } from "./devnet.js";
 import { sleep } from "./virtual-time.js";
@@ -120,6 +120,36 @@ test("an unconfirmed conflict fails no write before a violation", async (context
   await client.put("demo/conflict", "first", { signal });
   await (await openTestClient(context, devnet)).put("demo/conflict", "other", { signal });
   await assert.rejects(client.put("demo/conflict", "second", { expectedVersion: 1 }), { code: "unknown_outcome" });
+});
+
+test("a chained put that is resent without a confirmation gets its receipt, and is attested", async (context) => {
+  const [{ signal }, key] = [context, "demo/chained"];
+  const [chainedCall, other] = [new AbortController(), await openTestClient(context, devnet)];
+  let [attestedCount, phase] = [0, "forward"];
+  const transport: Transport = async (request) => {
+    if (phase === "unconfirmed") return withoutConfirmations(request);
+    const [response, requestPhase] = [sendWithNode(request), request.url.endsWith("write") ? phase : "forward"];
+    if (requestPhase === "predecessor") await waitUntil("the chained put has applied", async () => (await other.get(key)).version === 3);
+    return requestPhase === "chained" ? response.then(() => waitForAbort(request)) : response;
+  };
+  const client = await openTestClient(context, devnet, {
+    transport,
+    onAttestation: ({ operationCount }) => (attestedCount += operationCount),
+  });
+  await client.put(key, "first", { signal });
+  phase = "predecessor";
+  const predecessor = client.put(key, "predecessor", { signal });
+  await waitUntil("the predecessor has applied", async () => (await other.get(key)).version === 2);
+  phase = "chained";
+  const chained = catchUnknownOutcome(client.put(key, "chained", { signal: chainedCall.signal }));
+  await predecessor;
+  phase = "unconfirmed";
+  chainedCall.abort();
+  await chained;
+  assert.equal((await client.put(key, "later")).version, 4);
+  phase = "forward";
+  await client.attest({ signal });
+  await waitUntil("4 attested writes", () => attestedCount >= 4);
 });
 
 // The servers reserve a contended key after two conflicts, so three attempts must fit the timeout of a distant client.

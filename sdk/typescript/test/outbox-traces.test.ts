@@ -376,7 +376,7 @@ class TraceDriver {
         outbox.runningCalls.delete(call);
         return { results: this.#collectResults(call, parseError(event.fields.commitErr)) };
       case "ReadFinished":
-        finishRead(outbox, call, holders, listReceipts("savedReceipts"));
+        finishRead(outbox, call, holders, listReceipts("savedReceipts"), event.hasField("isSaved"));
         break;
       case "ValueFetched":
         finishValueFetch(outbox, call, new Uint8Array(event.getNumber("value")), event.getText("valueHash", 32));

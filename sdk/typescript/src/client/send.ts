@@ -158,11 +158,10 @@ export class Sender {
     }
   }
 
+  /** Logs `write` as an operation if it can resolve a write of the client, at once or when its log is confirmed. */
   #logIfOwn(session: Session, write: Write | undefined, head: WriteReceipt["head"]): void {
     const own = write && this.outbox.storedRecords.get(write.operationId);
-    const sentWrite = write && this.outbox.core.writesById.get(write.operationId)?.sentWrite;
-    if (own && isUnresolved(own) && isOwnHolder({ ...own, sentWrite }, write, false))
-      logOperation(session, { ...write, isWrite: true, head });
+    if (own && isUnresolved(own) && isOwnHolder(own, write, true)) logOperation(session, { ...write, isWrite: true, head });
   }
 
   /** A retry reuses the signed write, so it is applied at most once. Any tab may withdraw the write, so each attempt first checks the store. */
@@ -201,7 +200,9 @@ export class Sender {
             return { checkpoint, ...holder, proof: narrowProof(proof, checkpoint, holder.index), key, state: undefined, read: undefined };
           }),
         onValid: ({ checkpoint, results }, session) =>
-          results.forEach(({ holder }) => this.#logIfOwn(session, holder?.entry.write, checkpoint)),
+          results
+            .flatMap(({ holder, latest }) => [holder, latest])
+            .forEach((held) => this.#logIfOwn(session, held?.entry.write, checkpoint)),
         onStored: ({ checkpoint, results }, log, hasConfirmation) => {
           const holders = results
             .flatMap(({ holder, latest }) => [holder, latest])
@@ -271,6 +272,6 @@ export class Sender {
         )),
       );
     }
-    return (outbox) => finishRead(outbox, coreCall, holders, savedReceipts);
+    return (outbox) => finishRead(outbox, coreCall, holders, savedReceipts, kind === "inspect" && !isConfirmed);
   }
 }

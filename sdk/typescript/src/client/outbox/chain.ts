@@ -2,14 +2,14 @@
 // predecessor. That signature applies only if the client's earlier writes hold every version between `knownVersion` and its own.
 // So at most one signature of a write applies, and the write keeps its queued one for the time when it is the first of its key.
 import { getElement } from "../../protocol/check.js";
-import { createChainLink, hasFormat2 } from "../../protocol/write.js";
+import { createChainLink, hasFormat2, type Write } from "../../protocol/write.js";
 import type { OutboxCall } from "./call.js";
 import { createConflictError } from "./errors.js";
 import { listUnresolvedCopies } from "./forced-copy.js";
 import { canRetry } from "./history.js";
 import type { Outbox } from "./outbox.js";
 import { canSign, type KeyQueue, listUnresolved, reopenWrite, stopWrite } from "./queue.js";
-import { awaitsCondition, mayApply, NO_SIGNATURE, type OwnWrite, type WriteRecord } from "./record.js";
+import { awaitsCondition, isSameWrite, mayApply, NO_SIGNATURE, type OwnWrite, type WriteRecord } from "./record.js";
 import { isForEarlierLog } from "./successor.js";
 
 /** Reports whether a running request has the write with its present version, binding and registration. */
@@ -100,6 +100,17 @@ export function prepareSend(outbox: Outbox, queue: KeyQueue, index: number): voi
   const [first, last] = next.chainedVersions ?? [unsigned.version, unsigned.version];
   next.sentWrite = { ...unsigned, signature: outbox.getSignature(unsigned) };
   next.chainedVersions = [Math.min(first, unsigned.version), Math.max(last, unsigned.version)];
+}
+
+/**
+ * Reports whether `holder` is the write with one of its chained versions and any predecessor. Each send has another chained
+ * signature, and the store has none of them. A forged one gains nothing: a server can put the real one into any unconfirmed log.
+ */
+export function isChainedForm(own: OwnWrite, holder: Write): boolean {
+  const { version, predecessor, chainDepth = 0, signature } = holder;
+  return (
+    !!predecessor && isChainedVersion(own, version) && isSameWrite({ ...own.write, version, predecessor, chainDepth, signature }, holder)
+  );
 }
 
 /** Reports whether a chained signature of the write may hold `version`. */

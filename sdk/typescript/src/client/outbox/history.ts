@@ -1,7 +1,7 @@
 import { describeVersion, getPreviousVersion, hasFormat2, holdsVersion, type Write } from "../../protocol/write.js";
 import type { WriteReceipt, WriteState } from "../results.js";
 import { completeWrite } from "./call.js";
-import { breakChains, isChainedVersion } from "./chain.js";
+import { breakChains, isChainedForm, isChainedVersion } from "./chain.js";
 import { createConflictError, createWithdrawalError } from "./errors.js";
 import { abandonCopy, clearCopy, listUnresolvedCopies } from "./forced-copy.js";
 import type { Outbox } from "./outbox.js";
@@ -25,6 +25,8 @@ export interface KeyHistory {
   searchedVersions: number[];
   /** Says that the log is confirmed or saved. Any other decides nothing about a write but the holder itself. */
   isConfirmed: boolean;
+  /** Says that the receipts of the holders are saved. */
+  isSaved?: boolean;
   /** Says that no node is left to ask for the missing versions. */
   isExhaustive?: boolean;
 }
@@ -48,15 +50,15 @@ export function canRetry({ waitingTask, precedesForcedCopy, hasMissingHolder }: 
 
 /** Also accepts another signature of the write, as from the original of a copied store, if a confirmed log shows that it is valid. */
 export function isOwnHolder(own: OwnWrite, holder: Write, isConfirmed: boolean): boolean {
-  const { write, sentWrite = write } = own;
+  const { write } = own;
   return isConfirmed
     ? write.key === holder.key && write.signer === holder.signer && write.valueHash === holder.valueHash
-    : isSameWrite(write, holder) || (isChainedVersion(own, holder.version) && isSameWrite(sentWrite, holder));
+    : isSameWrite(write, holder) || isChainedForm(own, holder);
 }
 
 /** Takes the client's own holders first, so that no conflict stops a write that has applied with another version. */
 export function recordHistory(outbox: Outbox, queue: KeyQueue, history: KeyHistory): void {
-  for (const holder of history.holders) recordHolder(outbox, queue, holder, history.isConfirmed);
+  for (const holder of history.holders) recordHolder(outbox, queue, holder, history);
   if (!history.isConfirmed) return;
   for (const own of listUnresolvedCopies(queue))
     if (own.forcedCopy && isMissing(history, own.forcedCopy.version))
@@ -91,7 +93,7 @@ function recordSkippedVersions(outbox: Outbox, queue: KeyQueue, holder: Write): 
 }
 
 /** Gives a holder its receipt if it is the client's own, and lets the client's later writes replace it. */
-function recordHolder(outbox: Outbox, queue: KeyQueue, { write, receipt }: Holder, isConfirmed: boolean): void {
+function recordHolder(outbox: Outbox, queue: KeyQueue, { write, receipt }: Holder, { isConfirmed, isSaved }: KeyHistory): void {
   const own = outbox.writesById.get(write.operationId);
   if (!own || !isOwnHolder(own, write, isConfirmed)) {
     // The response also has the key's latest entry.
@@ -102,7 +104,7 @@ function recordHolder(outbox: Outbox, queue: KeyQueue, { write, receipt }: Holde
     own.write = write;
     if (isConfirmed && isForEarlierLog(outbox, own)) recordPredecessors(outbox, queue, own, receipt);
     queue.isDraining = true;
-    recordReceipt(outbox, queue, own, "receipted", receipt, isConfirmed);
+    recordReceipt(outbox, queue, own, isSaved ? "saved" : "receipted", receipt, isConfirmed);
     queue.version = Math.max(queue.version, write.version);
     // An earlier client of the store may have had the receipts of chained writes above a loaded one.
     if (!own.isLoaded || !hasFormat2(outbox.logBinding) || isVersionFresh(outbox, queue.key))

@@ -166,8 +166,9 @@ function failSend(outbox: Outbox, send: OutboxRequest, error: unknown): boolean 
 /**
  * Ends a read or an inspection. `holders` has the record of each requested key that was ever written, with the read's tick as its receipt. The retained
  * holders of the searched versions precede it in ascending order. `savedReceipts` are those of the searches' previous receipts that their log has saved.
+ * `isSaved` says that the log of an inspection is saved, and perhaps not confirmed.
  */
-export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], savedReceipts: WriteReceipt[]): void {
+export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], savedReceipts: WriteReceipt[], isSaved = false): void {
   const read = finishRequest(outbox, call);
   // An inspection that began before the activation may show a state in which a write of format 1 could still apply.
   if (read.logId !== outbox.logId || (read.kind === "inspect" && read.hasFormat2 !== hasFormat2(outbox.logBinding))) return;
@@ -192,6 +193,7 @@ export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], 
       holders: holders.filter(({ write }) => write.key === key),
       searchedVersions,
       isConfirmed: true,
+      isSaved,
       record: records.get(key),
       version: getVersion(key),
       registrationVersion: getVersion(registrationKey),
