@@ -149,7 +149,7 @@ func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (c
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	secured := tls.Client(wrapSocket(socket), t.tlsConfig)
-	if err := secured.HandshakeContext(ctx); err != nil {
+	if err := runHandshake(ctx, secured, t.tlsConfig); err != nil {
 		_ = socket.Close()
 		return nil, nil, err
 	}

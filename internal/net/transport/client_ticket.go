@@ -1,7 +1,11 @@
 package transport
 
 import (
+	"context"
 	"crypto/tls"
+	"errors"
+	"io"
+	"net"
 	"sync/atomic"
 
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -23,6 +27,26 @@ func (c *TicketCache) Get(string) (*tls.ClientSessionState, bool) {
 
 // Put implements tls.ClientSessionCache.
 func (c *TicketCache) Put(_ string, session *tls.ClientSessionState) { c.session.Store(session) }
+
+// runHandshake keeps the ticket of config if the connection ends during the handshake, as at a busy node. crypto/tls deletes
+// it after any error, which is right only after a TLS alert or a failed verification, because the ticket may be their cause.
+func runHandshake(ctx context.Context, conn *tls.Conn, config *tls.Config) error {
+	if config.ClientSessionCache == nil {
+		return conn.HandshakeContext(ctx)
+	}
+	ticket, hasTicket := config.ClientSessionCache.Get(config.ServerName)
+	err := conn.HandshakeContext(ctx)
+	if err == nil || !hasTicket {
+		return err
+	}
+	socketErr, isSocketErr := errors.AsType[*net.OpError](err)
+	isInterrupted := ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe) ||
+		isSocketErr && (socketErr.Op == "read" || socketErr.Op == "write")
+	if _, hasNewTicket := config.ClientSessionCache.Get(config.ServerName); isInterrupted && !hasNewTicket {
+		config.ClientSessionCache.Put(config.ServerName, ticket)
+	}
+	return err
+}
 
 type encodedTicket struct{ ticket, state []byte }
 

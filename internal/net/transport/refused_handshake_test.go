@@ -2,12 +2,10 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"net"
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
 // A busy node refuses a handshake by closing the socket. Without its ticket, the client's next handshake is a full one.
@@ -31,9 +29,7 @@ func TestRefusedHandshakeKeepsTheTicket(t *testing.T) {
 		t.Fatal("a call on a closed socket succeeded")
 	}
 	refused.Close()
-	var err error
 	if !isResumed() {
-		err = errors.New("the handshake after a refusal is a full one; expected a resumption")
+		t.Error("the handshake after a refusal is a full one; expected a resumption")
 	}
-	testutil.ExpectFailure(t, err)
 }
