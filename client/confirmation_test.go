@@ -52,6 +52,9 @@ func TestAggregatorsConfirmWhatTheProviderDoesNot(t *testing.T) {
 
 func TestClientsOfANetworkShareTheProvidersConfirmation(t *testing.T) {
 	f := newFixture(t)
+	// Over HTTP, the first client's query could wait behind the write that this test holds.
+	f.network = must(client.NewNetwork(f.genesis, client.NetworkOptions{Transport: client.TransportStream}))
+	t.Cleanup(f.network.Close)
 	options := client.Options{Confirmation: client.ConfirmationBackground}
 	first, second := f.newClient(options), f.newClient(options)
 	f.put(first, "alice/first", "old")

@@ -197,7 +197,7 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 		target := key.Override(n.options.EndpointOverrides)
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
-			Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
+			HasDialBudget: key.kind != kindAuditor, Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
 		})
 		if err != nil {
 			return nil, err

@@ -71,9 +71,7 @@ type serverLoad struct {
 	// These are uptimes.
 	answeredAt, refusedUntil time.Duration
 	movesAfterRefusal        bool
-	// aliveAt is the uptime of the latest answer or retry time, or 0 after another error. isBusy says that it was a retry time.
-	aliveAt time.Duration
-	isBusy  bool
+	liveness
 }
 
 // NewBalancer returns a Balancer for at least one server.
@@ -89,18 +87,13 @@ func (b *Balancer) selectServer(request *Request, now time.Duration) *Node {
 	b.mutex.Lock()
 	index := -1
 	if b.callCount < minBalancedCalls {
-		index = slices.Index(b.servers, b.GetCurrentServer(request.Affinity))
+		index = slices.Index(b.servers, b.getPreferredServer(request.Affinity))
 	}
 	// A client with one connection stays with a node that has named a retry time.
 	if index < 0 || now < b.loads[index].refusedUntil && b.loads[index].movesAfterRefusal || b.options.AvoidsSlowServers && b.isSlowAndBusy(index) {
 		index = b.selectLeastLoaded(now)
 	}
-	if b.isFallback(index) && b.servers[index].needsDial(now) {
-		if liveIndex, _ := b.findLiveEdge(request, now, now); liveIndex >= 0 {
-			index = liveIndex
-		}
-	}
-	index = b.admitFirstAttempt(index, now)
+	index = b.admitFirstAttempt(request, index, now)
 	b.mutex.Unlock()
 	if request.avoids(b.servers[index]) {
 		return b.listAlternatives(request, nil, now)[0]
@@ -191,12 +184,8 @@ func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error
 	defer b.mutex.Unlock()
 	b.callCount--
 	load.callCount--
-	b.budget.recordOutcome(b.servers[index], err)
-	if isBusy := err != nil && getErrorCode(err) == protocol.CodeOverloaded && getRetryAfter(err) > 0; err == nil || isBusy {
-		load.aliveAt, load.isBusy = now, isBusy
-	} else if getErrorCode(err) != 0 { // A canceled call shows nothing.
-		load.aliveAt = 0
-	}
+	b.recordDialOutcome(index, now, err)
+	load.recordOutcome(now, index < b.options.EdgeCount, err)
 	switch {
 	case protocol.HasCode(err, protocol.CodeOverloaded) || isFinal(err):
 		load.refusedUntil, load.movesAfterRefusal = now+refusalPenalty, getRetryAfter(err) == 0 || b.options.AvoidsSlowServers

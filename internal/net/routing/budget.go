@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,30 +12,60 @@ import (
 const (
 	// A dial that brings no answer uses the budget for an interval in this range. Edges fail over by themselves, so with them it is the longest.
 	minDialInterval, maxDialInterval = 1500 * time.Millisecond, 4 * time.Second
+	// While its handshake is pending, it does so for up to maxPendingDialWait. A further handshake would probably wait as long.
+	maxPendingDialWait = 6 * time.Second
+	// After promptRefusalCount dials that were refused at once, the intervals let a call reach all other replicas in refusalSweepTime.
+	promptRefusalCount, refusalSweepTime = 2, 6 * time.Second
+	// With edges, each dial of a server that brings no answer doubles the time until the next, up to maxFallbackInterval.
+	maxFallbackInterval = 16 * time.Second
 	// For slowMemory after a replica has proved slow and not dead, a call dials another only after slowDialDelay of silence.
 	slowMemory, slowDialDelay = 30 * time.Second, 3 * time.Second
 	// budgetPollInterval is how often a waiting call looks for a refund, or for a connection that another call has opened.
 	budgetPollInterval = 50 * time.Millisecond
 )
 
-// dialBudget lets a client have one unanswered dial to a further replica at a time. A handshake costs a node as much as
-// twenty calls, so those of every client with every replica would turn a stall into an overload (journal/retry-budget.md).
-// The Balancer's mutex guards it.
+// dialBudget covers every dial to the provider that a late or failed call causes: hedges, second attempts and failover. A handshake costs a node
+// as much as twenty calls, so those of every client with every replica would turn a stall into an overload (journal/provider-dial-budget.md).
+// The Balancer's mutex guards it. Its times are uptimes.
 type dialBudget struct {
-	// The dial to node has the budget until the uptime spentUntil. node is nil after a refund.
-	node                            *Node
-	spentUntil, interval, slowUntil time.Duration
+	// The dial to node has the budget until spentUntil, or until pendingUntil while it is not complete. node is nil after a refund.
+	node                               *Node
+	spentUntil, pendingUntil, interval time.Duration
+	// isSpeculative says that silence alone has caused that dial.
+	isSpeculative bool
+	// refusalCount counts the dials since the latest success that were followed by another without a call in flight.
+	refusalCount int
+	// A client with edges dials no server before fallbackAt.
+	fallbackAt, fallbackInterval time.Duration
+	// aliveAt is the time of the latest answer or retry time of any node.
+	aliveAt, slowUntil time.Duration
+}
+
+// applyJitter returns duration less a random part of up to 1/divisor.
+func applyJitter(duration, divisor time.Duration) time.Duration {
+	return duration - rand.N(duration/divisor+1)
 }
 
 // spendDial doubles the interval while the previous dial is unanswered too. The caller holds the mutex.
-func (b *Balancer) spendDial(node *Node, now time.Duration) {
+func (b *Balancer) spendDial(index int, now time.Duration, isHedge bool) {
 	d, interval := &b.budget, minDialInterval
-	if b.options.EdgeCount > 0 {
+	switch {
+	case b.options.EdgeCount > 0:
 		interval = maxDialInterval
-	} else if d.node != nil && b.loads[slices.Index(b.servers, d.node)].callCount > 0 {
-		interval = min(2*d.interval, maxDialInterval)
+	case d.node == nil:
+	case b.loads[slices.Index(b.servers, d.node)].callCount > 0:
+		interval = min(max(2*d.interval, minDialInterval), maxDialInterval)
+	default:
+		if d.refusalCount++; d.refusalCount >= promptRefusalCount {
+			interval = min(interval, refusalSweepTime/time.Duration(len(b.servers)))
+		}
 	}
-	d.node, d.spentUntil, d.interval = node, now+interval, interval
+	d.node, d.interval, d.isSpeculative = b.servers[index], interval, isHedge && now-d.aliveAt > minHedgeMargin
+	d.spentUntil, d.pendingUntil = now+applyJitter(interval, 8), now+applyJitter(maxPendingDialWait, 5)
+	if b.isFallback(index) {
+		d.fallbackInterval = min(max(2*d.fallbackInterval, maxDialInterval), maxFallbackInterval)
+		d.fallbackAt = now + applyJitter(d.fallbackInterval, 2)
+	}
 }
 
 // recordSlowAnswer notes that a late attempt was answered after all.
@@ -44,25 +75,49 @@ func (b *Balancer) recordSlowAnswer(now time.Duration) {
 	b.budget.slowUntil = now + slowMemory
 }
 
-// getDialTime returns when a call that began at startedAt may dial. An older call comes first, because it has passed more nodes.
-func (d *dialBudget) getDialTime(startedAt time.Duration, isHedge bool) (dialAt time.Duration) {
-	if d.node != nil {
+// getDialTime returns when a call that began at startedAt may dial the node at index. The caller holds the mutex.
+func (b *Balancer) getDialTime(request *Request, index int, startedAt, now time.Duration, isHedge bool) (dialAt time.Duration) {
+	d := &b.budget
+	if d.node != nil { // An older call comes first, because it has passed more nodes.
 		dialAt = d.spentUntil + max(min(startedAt, d.spentUntil)-(d.spentUntil-2*d.interval), 0)/100
+		if now < d.pendingUntil && d.node.IsDialing() {
+			dialAt = max(dialAt, d.pendingUntil)
+		}
 	}
-	if isHedge && startedAt < d.slowUntil {
-		return max(dialAt, startedAt+slowDialDelay)
+	if b.isFallback(index) {
+		dialAt = max(dialAt, d.fallbackAt)
+	}
+	if liveIndex, silentAt := b.findLiveNode(request, index, startedAt, now); liveIndex >= 0 {
+		dialAt = max(dialAt, silentAt)
+	}
+	if isHedge && startedAt < d.slowUntil { // Answers to other calls defer the dial by at most one more delay.
+		dialAt = max(dialAt, min(max(startedAt, d.aliveAt), startedAt+slowDialDelay)+slowDialDelay)
 	}
 	return dialAt
 }
 
-// recordOutcome refunds the dial if node has served the call, or has cost nothing because it is down.
-func (d *dialBudget) recordOutcome(node *Node, err error) {
-	if node != d.node {
-		return
+// recordDialOutcome refunds the dial if the node at index has served the call, or has cost nothing because it is down.
+// It abandons a speculative dial once another node shows life. The caller holds the mutex.
+func (b *Balancer) recordDialOutcome(index int, now time.Duration, err error) {
+	d, node, load, code := &b.budget, b.servers[index], &b.loads[index], getErrorCode(err)
+	if err == nil || isBusy(err) {
+		if d.isSpeculative && d.node != nil && d.node != node {
+			d.node.AbandonDial()
+		}
+		d.aliveAt, d.isSpeculative = now, false
 	}
-	code := getErrorCode(err)
-	if err == nil || transport.IsUnreachable(err) || code != 0 && code != protocol.CodeOverloaded && code != protocol.CodeUnavailable {
-		d.node = nil
+	if err == nil {
+		d.refusalCount, d.fallbackAt, d.fallbackInterval = 0, 0, 0
+	}
+	isUnreachable := err != nil && transport.IsUnreachable(err)
+	if node == d.node && (err == nil || isUnreachable || code != 0 && code != protocol.CodeOverloaded && code != protocol.CodeUnavailable) {
+		// Otherwise the clients would reach the servers as often as the edges when all return from an outage.
+		if d.node = nil; b.isFallback(index) && (!isUnreachable || !load.isUnreachable) {
+			d.fallbackAt, d.fallbackInterval = 0, d.fallbackInterval/2
+		}
+	}
+	if err == nil || code != 0 {
+		load.isUnreachable = isUnreachable
 	}
 }
 
@@ -72,13 +127,19 @@ func (b *Balancer) needsDial(index int, now time.Duration) bool {
 }
 
 // admitFirstAttempt returns index, or a server that needs no dial if the budget has none for it. The caller holds the mutex.
-func (b *Balancer) admitFirstAttempt(index int, now time.Duration) int {
-	if b.callCount == 0 || b.options.AvoidsSlowServers || !b.servers[index].needsDial(now) {
+func (b *Balancer) admitFirstAttempt(request *Request, index int, now time.Duration) int {
+	if b.options.AvoidsSlowServers || !b.servers[index].needsDial(now) {
 		return index
 	}
-	if b.needsDial(index, now) && now >= b.budget.getDialTime(now, true) {
-		b.spendDial(b.servers[index], now)
+	isHedge := b.callCount > 0
+	if b.needsDial(index, now) && now >= b.getDialTime(request, index, now, now, isHedge) {
+		if isHedge || b.isFallback(index) { // The only connection of a client is free.
+			b.spendDial(index, now, isHedge)
+		}
 		return index
+	}
+	if liveIndex, _ := b.findLiveNode(request, index, now, now); liveIndex >= 0 && !b.servers[liveIndex].needsDial(now) {
+		return liveIndex
 	}
 	// A call does not wait for another's dial while a connection is open, because an overloaded node serves handshakes last.
 	connectedIndex := index
@@ -87,11 +148,17 @@ func (b *Balancer) admitFirstAttempt(index int, now time.Duration) int {
 			connectedIndex = other
 		}
 	}
+	if connectedIndex == index && b.isFallback(index) && b.needsDial(index, now) {
+		return slices.Index(b.servers, SelectEdges(b.servers[:b.options.EdgeCount], request.Affinity.Seed)[0])
+	}
 	return connectedIndex
 }
 
 // getSlowHedgeTime returns when c is hedged although its replica is only slow. An unsent call waits while that replica answers.
 func (c *replicaCall) getSlowHedgeTime() time.Duration {
+	if !c.first.isRunning { // Its retries must not postpone the hedge of another attempt.
+		return c.startedAt + slowDialDelay
+	}
 	if c.first.byteCount == 0 {
 		return max(c.startedAt, time.Duration(c.first.node.answeredAt.Load())) + slowDialDelay
 	}
@@ -106,23 +173,19 @@ func (c *replicaCall) getDialTime(next *target, now time.Duration, isHedge, isSt
 	b, isOverloaded := c.balancer, isHedge && c.balancer.reads.limiter.isOverloaded(now)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isFallback(slices.Index(b.servers, next.node)) && next.node.needsDial(now) {
-		if liveIndex, silentAt := b.findLiveEdge(&c.Request, c.startedAt, now); liveIndex >= 0 {
-			return silentAt
-		}
-	}
 	// A hedge adds to an overload even on an open connection, and keeps another call's dial from being abandoned.
 	if hedgeAt := c.getSlowHedgeTime(); now < hedgeAt && (isOverloaded || (isHedge && now < b.budget.slowUntil && next.node.answeredAt.Load() == 0)) {
 		return hedgeAt
 	}
-	if !next.isSecondAttempt && !b.needsDial(slices.Index(b.servers, next.node), now) {
+	index := slices.Index(b.servers, next.node)
+	if !next.isSecondAttempt && !b.needsDial(index, now) {
 		return 0
 	}
-	if dialAt := b.budget.getDialTime(c.startedAt, isHedge); now < dialAt {
+	if dialAt := b.getDialTime(&c.Request, index, c.startedAt, now, isHedge); now < dialAt {
 		return dialAt
 	}
 	if isStarting {
-		b.spendDial(next.node, now)
+		b.spendDial(index, now, isHedge)
 	}
 	return 0
 }

@@ -171,7 +171,7 @@ func (r *runningCall[T]) startAttempt(ctx context.Context, next plan) error {
 		return nil
 	}
 	if next.target.isSecondAttempt {
-		next.target.node.CloseIfSilent(outageDelay)
+		next.target.node.ReplaceIfSilent(outageDelay)
 	}
 	r.mutex.Lock()
 	next.target.start(ReadUptime())

@@ -16,17 +16,22 @@
 //     is more. A download of a large page or value stops adding copies once f + 1 run. After a quorum, no bytes postpone the timeout.
 //   - Hedging: A late or failed attempt is replaced at once by one to the next node. None is canceled before the call ends. A process
 //     hedges at most 256 reads and writes at a time.
-//   - Dial budget: A client has one unanswered dial to a further replica at a time, for reads and writes. The next may start 1.5 s later,
-//     doubling up to 4 s while they stay silent, and 4 s later with edges. A dial is refunded at once if the TCP connection fails, or by
-//     any status but 429 and 503. Connected replicas, and calls to aggregators and validators, cost nothing.
-//   - Slow replica: For 30 s after a late answer or a retry time, a call whose attempt still runs dials another replica only after 3 s.
+//   - Dial budget: It covers every dial that a late or failed read or write causes: hedges, second attempts and failover. The pool opens no
+//     connection for the calls behind an unanswered one. A client has one unanswered dial at a time. The next may start 1.5 s later, doubling
+//     up to 4 s while they stay silent, and 4 s later with edges, each less a random eighth; while the handshake is pending, after 4.8 to
+//     6 s. After three dials that were refused at once, the other replicas share 6 s. A dial is refunded at once if the TCP connection
+//     fails, or by any status but 429 and 503. A client's only connection, connected replicas, aggregators and validators cost nothing.
+//   - Unneeded dial: One that silence has caused is closed as soon as another node answers or names a retry time. One whose call has timed
+//     out is kept for the next call.
+//   - Slow replica: For 30 s after a late answer or a retry time, a call whose attempt still runs dials another replica only after 3 s
+//     without a sign of life, or after 6 s. No request is pipelined behind one that is 1 s late.
 //   - Order of nodes: Rendezvous hashing of each URL with a seed that the client stores. A client stays with the replica that answered it
 //     last, and leaves one whose response failed verification. A node that is silent or answers 5xx comes last, and is probed every 500 ms.
 //   - Refusal: a status below 500 other than 429: That node is not asked again in this call, and the next one is. The call fails with the
 //     most frequent status once too few nodes remain, or 2 s after more than half have refused and all were tried, unless a large
 //     response is still arriving.
 //   - 429 with a retry time: The node is alive. It is asked again after that time, counted up to 2 s, plus up to half. For 4 s a read or
-//     write goes only to connected replicas.
+//     write goes only to connected replicas. So do all for 3 s after each retry time, until a server has named nothing else for 4 s.
 //   - Concurrency: Each 429 lowers the client's limit of concurrent reads, or of writes, by one, down to 1. A refused call keeps its slot,
 //     so new calls wait for its retry time. A success raises the limit by one, or by 1/8 above 16. A retry time fails the reads that have
 //     waited for a slot or a connection for 2 s.
@@ -51,8 +56,10 @@
 //     16 others, after 5 s without a store, then every minute, and every 5 s while a server answers in place of an edge.
 //   - Hedging: After a round trip and 1 s, since the edge fails over between servers itself. An error fails over at once, within the dial
 //     budget.
-//   - Live edge: No server is dialed for 5 s after an edge has named a retry time, or has answered during the call, unless it fails later.
-//     An edge names a retry time while its servers are reachable and do not answer, and returns 503 once it has lost them all.
-//   - Fallback: A client that only a server has answered tries its edges again after 30 s.
+//   - Live edge: After a retry time, no other edge is dialed for 3 s. No server is dialed for 5 s after that or after an answer during the
+//     call, unless the edge fails later. An edge names a retry time while the servers answer no edge, and returns 503 if only it has lost them.
+//   - Busy edge: One that names nothing but retry times holds its client for a random 20 to 60 s, and from the servers for three times that.
+//   - Fallback: Each dial of a server that brings no answer delays the next by a random 2 to 4 s, doubling up to 8 to 16 s. A client that
+//     only a server has answered tries its edges again after 30 s.
 //   - Opting out: A client with an endpoint_overrides entry for any server ignores edges.
 package routing

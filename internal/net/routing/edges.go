@@ -13,8 +13,6 @@ const (
 	edgeHedgeMargin = time.Second
 	// fallbackDuration is how long a client that no edge has answered stays with a server.
 	fallbackDuration = 30 * time.Second
-	// edgeSilence is for how long an edge that shows life keeps its client from dialing a server. It exceeds the longest pause for a retry time.
-	edgeSilence = 5 * time.Second
 )
 
 // SelectEdges returns the edges that seed prefers, whatever their health.
@@ -51,18 +49,6 @@ func (b *Balancer) getEdgeHedgeDelay() time.Duration {
 
 func (b *Balancer) isFallback(index int) bool {
 	return b.options.EdgeCount > 0 && index >= b.options.EdgeCount
-}
-
-// findLiveEdge returns the edge that has answered since the uptime startedAt or is refusing with retry times, or -1, and when its edgeSilence ends.
-// The servers cannot take the connections of the edges' clients, least of all while they are the cause of the delay. The caller holds the mutex.
-func (b *Balancer) findLiveEdge(request *Request, startedAt, now time.Duration) (liveIndex int, silentAt time.Duration) {
-	liveIndex = -1
-	for index, load := range b.loads[:b.options.EdgeCount] {
-		if end := load.aliveAt + edgeSilence; load.aliveAt > 0 && (load.isBusy || load.aliveAt > startedAt) && end > max(now, silentAt) && !request.avoids(b.servers[index]) {
-			liveIndex, silentAt = index, end
-		}
-	}
-	return liveIndex, silentAt
 }
 
 // setCurrent records that the node at index has answered the client with affinity at uptime now.

@@ -61,6 +61,6 @@ func TestClientLeavesItsOnlyEdgeIfThatKeepsNamingRetryTimes(t *testing.T) {
 		n.replicas[0].status.Store(statusBusy)
 		n.startReads(600, time.Second, func(time.Duration, error) {})
 		_, err := n.sendRequest(Request{})
-		testutil.ExpectFailure(n.t, err)
+		testutil.RequireNoError(n.t, err)
 	})
 }

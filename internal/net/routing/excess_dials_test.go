@@ -10,7 +10,7 @@ import (
 )
 
 // checkDialsDuringDelay raises the round trip of every replica for duration, while a connected session starts a read every interval.
-// It returns an error if the session opens more than maxDialCount further connections.
+// It returns an error if the session starts more than maxDialCount further dials, or completes one.
 func checkDialsDuringDelay(t *testing.T, roundTrip, duration, interval time.Duration, maxDialCount int64) (err error) {
 	runOnLink(t, 3, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
 		n.read(10)
@@ -26,6 +26,8 @@ func checkDialsDuringDelay(t *testing.T, roundTrip, duration, interval time.Dura
 		})
 		if connectionCount, _ := n.countTraffic(); connectionCount-1 > maxDialCount {
 			err = fmt.Errorf("a round trip of %v caused %d dials; expected at most %d", roundTrip, connectionCount-1, maxDialCount)
+		} else if count := n.handshakeCount.Load() - 1; count > 0 {
+			err = fmt.Errorf("a round trip of %v caused %d handshakes; expected 0", roundTrip, count)
 		}
 	})
 	return err
@@ -33,13 +35,14 @@ func checkDialsDuringDelay(t *testing.T, roundTrip, duration, interval time.Dura
 
 // One dial is allowed, because a silent replica may be dead.
 func TestStallOfEveryReplicaCausesAtMostOneDial(t *testing.T) {
-	testutil.ExpectFailure(t, checkDialsDuringDelay(t, 4*time.Second, 4*time.Second, 500*time.Millisecond, 1))
+	testutil.RequireNoError(t, checkDialsDuringDelay(t, 4*time.Second, 4*time.Second, 500*time.Millisecond, 1))
 }
 
-// In a flash crowd, the handshakes of such hedges take the capacity that would have served the reads.
-func TestSlowButLiveReplicaCausesNoDial(t *testing.T) {
+// In a flash crowd, the handshakes of such hedges take the capacity that would have served the reads. At the hedge delay, a client
+// cannot tell this replica from the silent one of TestSessionFailsOverOnceAndStays. So it may start one dial, but completes none.
+func TestSlowButLiveReplicaCausesNoHandshake(t *testing.T) {
 	testutil.RequireNoError(t, checkDialsDuringDelay(t, 100*time.Millisecond, 5*time.Second, time.Second, 0))
-	testutil.ExpectFailure(t, checkDialsDuringDelay(t, 300*time.Millisecond, 5*time.Second, time.Second, 0))
+	testutil.RequireNoError(t, checkDialsDuringDelay(t, 300*time.Millisecond, 5*time.Second, time.Second, 1))
 }
 
 func TestCallReachesTheOnlyAvailableOfTwelveReplicas(t *testing.T) {
@@ -54,5 +57,5 @@ func TestCallReachesTheOnlyAvailableOfTwelveReplicas(t *testing.T) {
 		return err
 	}
 	testutil.RequireNoError(t, readBehind(3))
-	testutil.ExpectFailure(t, readBehind(11))
+	testutil.RequireNoError(t, readBehind(11))
 }

@@ -37,6 +37,8 @@ type testNetwork struct {
 	// replicas is in the client's order of preference.
 	replicas    []*testReplica
 	outageCount atomic.Int64
+	// handshakeCount counts the dials that were not abandoned in their first round trip, in which only TCP connects.
+	handshakeCount atomic.Int64
 
 	mutex sync.Mutex
 	link  link
@@ -77,7 +79,7 @@ func runOnLink(t *testing.T, replicaCount int, initial link, test func(*testNetw
 			replica := new(testReplica)
 			replica.status.Store(http.StatusOK)
 			client, err := transport.NewClient(protocol.Endpoint{URL: fmt.Sprint("http://127.0.0.1:", index+1)}, transport.ClientOptions{
-				Dial: func(context.Context, string) (net.Conn, error) { return n.connect(replica) }, PrefersOneConnection: initial.isPipelined,
+				Dial: func(ctx context.Context, _ string) (net.Conn, error) { return n.connect(ctx, replica) }, PrefersOneConnection: initial.isPipelined, HasDialBudget: true,
 			})
 			if err != nil {
 				t.Fatal(err)
@@ -108,11 +110,13 @@ func (n *testNetwork) sleepRoundTrip() link {
 	return current
 }
 
-func (n *testNetwork) connect(replica *testReplica) (net.Conn, error) {
+func (n *testNetwork) connect(ctx context.Context, replica *testReplica) (net.Conn, error) {
 	replica.connectionCount.Add(1)
-	for range handshakeRoundTrips {
-		if n.sleepRoundTrip(); replica.status.Load() == statusKilled {
+	for index := range handshakeRoundTrips {
+		if n.sleepRoundTrip(); replica.status.Load() == statusKilled || ctx.Err() != nil {
 			return nil, net.ErrClosed
+		} else if index == 0 {
+			n.handshakeCount.Add(1)
 		}
 	}
 	client, server := net.Pipe()

@@ -53,7 +53,7 @@ func (n *Node) Call(ctx context.Context, route string, request []byte) ([]byte, 
 
 func (n *Node) recordOutcome(err error) {
 	switch {
-	case err == nil || getRetryAfter(err) > 0 && getErrorCode(err) == protocol.CodeOverloaded: // Either shows that the node is alive.
+	case err == nil || isBusy(err): // Either shows that the node is alive.
 		// A store for every call would take the cache line from every other core.
 		if now := int64(ReadUptime()); now-n.answeredAt.Load() >= int64(time.Millisecond) || n.suspendedUntil.Load() != 0 {
 			n.answeredAt.Store(now)

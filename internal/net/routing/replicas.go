@@ -101,7 +101,24 @@ func (b *Balancer) recordAttempt(ctx context.Context, affinity *Affinity, replic
 }
 
 // GetCurrentServer returns the replica to which the client with affinity has a connection, or will have.
+// It prefers a suspended one to a dial, because a call to it is outside the budget.
 func (b *Balancer) GetCurrentServer(affinity *Affinity) *Node {
+	preferred, now := b.getPreferredServer(affinity), ReadUptime()
+	if !preferred.needsDial(now) {
+		return preferred
+	}
+	b.mutex.Lock()
+	dialed := b.budget.node
+	b.mutex.Unlock()
+	for _, other := range [...]*Node{dialed, affinity.current.Load()} {
+		if other != nil && other.suspendedUntil.Load() != 0 && slices.Contains(b.servers, other) && other.HasConnection() {
+			return other
+		}
+	}
+	return preferred
+}
+
+func (b *Balancer) getPreferredServer(affinity *Affinity) *Node {
 	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && b.canKeepConnection(affinity, current, ReadUptime()) {
 		return current
 	}

@@ -35,6 +35,9 @@ type ClientOptions struct {
 	// PrefersOneConnection makes a few overlapping HTTP calls take turns, because a running call ends sooner than a handshake.
 	// It suits a client's session (journal/client-session.md). It is off by default because a node's long poll would delay its other calls.
 	PrefersOneConnection bool
+	// HasDialBudget, with PrefersOneConnection, opens no connection for the short calls behind an unanswered one until
+	// [Client.ReplaceIfSilent] asks for it. It suits a caller that fails over between nodes, and counts its dials to all of them.
+	HasDialBudget bool
 	// MaxResponseBytes bounds one response (default MaxMessageBytes).
 	MaxResponseBytes int
 	// IdleTimeout replaces a stream on which not even a heartbeat has arrived

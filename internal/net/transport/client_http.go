@@ -27,7 +27,7 @@ type httpPool struct {
 
 func newHTTPPool(target target, options ClientOptions) *httpPool {
 	p := &httpPool{newConnPool(target, cmp.Or(options.MaxConnections, 256), options.PrefersOneConnection), cmp.Or(options.MaxResponseBytes, framing.MaxMessageBytes)}
-	p.connPool.discardResponse = p.discardResponse
+	p.connPool.discardResponse, p.hasDialBudget = p.discardResponse, options.HasDialBudget && options.PrefersOneConnection
 	return p
 }
 
@@ -37,12 +37,12 @@ func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) 
 		encoded = append(p.appendHeader(ctx, make([]byte, 0, 256+len(request)), route, len(request)), request...)
 	}
 	for isRetry := false; ; isRetry = true {
-		lease := p.acquireConn(ctx, route, encoded)
+		lease := p.acquireConn(ctx, encoded)
 		if lease.err != nil {
 			return response{}, lease.err
 		}
 		mayBeStale := lease.conn.isReused && !isRetry
-		result, err := p.exchange(ctx, lease.conn, func() error {
+		result, err := p.exchange(ctx, lease.conn, route, func() error {
 			if lease.isSent {
 				return nil
 			}
@@ -68,7 +68,7 @@ func (p *httpPool) shouldRetry(ctx context.Context, err error) bool {
 type noResponseError struct{ error }
 
 // exchange performs one call and then returns conn to the pool or closes it.
-func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() error) (response, error) {
+func (p *httpPool) exchange(ctx context.Context, conn *httpConn, route string, send func() error) (response, error) {
 	stopInterruption := conn.interruptWhenDone(ctx)
 	conn.stream.onProgress = getProgressCallback(ctx)
 	// A server that refuses a large request responds and closes without reading
@@ -77,7 +77,7 @@ func (p *httpPool) exchange(ctx context.Context, conn *httpConn, send func() err
 	result, keepAlive, err := p.readResponse(ctx, conn.reader)
 	if conn.stream.onProgress = nil; !stopInterruption() {
 		if _, isUnanswered := errors.AsType[noResponseError](err); isUnanswered && writeErr == nil {
-			p.markDiscarding(conn)
+			p.markDiscarding(conn, route)
 			go p.discardResponse(conn)
 			return result, err
 		}
@@ -124,7 +124,7 @@ func (p *httpPool) writeRequest(ctx context.Context, conn *httpConn, route strin
 	_, _ = writer.Write(request)
 	err := writer.Flush()
 	if err == nil && isShortCall(route, request) {
-		p.startPipeline(conn, route)
+		p.startPipeline(conn)
 	}
 	return err
 }

@@ -113,7 +113,7 @@ func (p *PendingCall) Finish(ctx context.Context) ([]byte, error) {
 		return p.client.Call(ctx, p.route, p.request)
 	}
 	pool := p.client.pool.(*httpPool)
-	result, err := pool.exchange(ctx, conn, func() error { return p.writeErr })
+	result, err := pool.exchange(ctx, conn, p.route, func() error { return p.writeErr })
 	if pool.shouldRetry(ctx, err) {
 		result, err = pool.roundTrip(ctx, p.route, p.request)
 	}

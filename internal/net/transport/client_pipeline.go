@@ -13,8 +13,6 @@ import (
 // reads its response in turn (journal/pipelining.md). Every route is idempotent, so it is sent again if that turn does not come.
 
 const (
-	// pipelineMargin exceeds the time for which a server holds a response for its confirmation.
-	pipelineMargin = protocol.MaxConfirmationHold + 100*time.Millisecond
 	// A busy caller starts framing.MaxPipelinedCalls calls within burstDuration.
 	burstDuration = 200 * time.Millisecond
 	// maxBlockingBytes is the size of a response at which the calls behind it go to another connection.
@@ -32,18 +30,14 @@ func isShortCall(route string, request []byte) bool {
 	return false
 }
 
-func isRead(route string) bool {
-	return route == protocol.RouteRead || route == protocol.RouteConfirmedRead
-}
-
 // startPipeline lets short calls follow the one that has just sent its request on conn.
-func (p *connPool) startPipeline(conn *httpConn, route string) {
+func (p *connPool) startPipeline(conn *httpConn) {
 	if !p.prefersOneConn {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	conn.acceptsPipelinedCalls, conn.shortCallTime, conn.hasOnlyReads = true, time.Now(), isRead(route)
+	conn.acceptsPipelinedCalls, conn.shortCallTime = true, time.Now()
 	p.sendPipelinedCalls()
 }
 
@@ -81,6 +75,9 @@ func (p *connPool) sendPipelinedCalls() {
 		return
 	}
 	for conn := range p.open {
+		if p.isPipelineSilent(conn) {
+			continue
+		}
 		for next := p.waiters.Front(); next != nil && conn.acceptsPipelinedCalls && len(conn.pipelinedCalls)+1 < framing.MaxPipelinedCalls; {
 			waiting := next.Value.(*connWaiter)
 			if next = next.Next(); waiting.request != nil && conn.countPipelinedBytes()+len(waiting.request) <= maxStartedBytes {
@@ -101,7 +98,7 @@ func (c *httpConn) countPipelinedBytes() (byteCount int) {
 type pipelinedCall struct {
 	waiter    *connWaiter
 	byteCount int
-	timer     *time.Timer
+	timer     *time.Timer // nil with a dial budget
 }
 
 func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
@@ -114,17 +111,15 @@ func (p *connPool) sendPipelinedCall(conn *httpConn, waiting *connWaiter) {
 	} else {
 		wait.Notify(waiting.sent)
 	}
-	// A node that is slow to answer a read would be as slow on a further connection.
-	delay, dial := p.dialDuration+pipelineMargin, p.dialForWaiters
-	if conn.hasOnlyReads {
-		delay, dial = stalledDialDelay, p.dialAtOnce
+	if p.hasDialBudget {
+		return
 	}
-	conn.hasOnlyReads = conn.hasOnlyReads && waiting.isRead
-	sent.timer = time.AfterFunc(delay, func() {
+	// A node that is slow to answer would be as slow on a further connection.
+	sent.timer = time.AfterFunc(stalledDialDelay, func() {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if sent.waiter != nil && p.recallPipelinedCalls(conn) {
-			dial()
+			p.dialAtOnce()
 		}
 	})
 }
@@ -159,6 +154,8 @@ func (f *pipelinedCall) detachWaiter() (waiting *connWaiter) {
 	if waiting, f.waiter = f.waiter, nil; waiting != nil {
 		waiting.pipelinedCall = nil
 	}
-	f.timer.Stop()
+	if f.timer != nil {
+		f.timer.Stop()
+	}
 	return waiting
 }

@@ -33,6 +33,7 @@ type connPool struct {
 	target         target
 	maxConns       int
 	prefersOneConn bool
+	hasDialBudget  bool
 	// discardResponse reads one response and releases the connection.
 	discardResponse func(*httpConn)
 	// ctx ends the dials when the pool closes.
@@ -54,6 +55,8 @@ type connPool struct {
 	// timedWaiter is the latest waiter for which deferDials has set a timer.
 	timedWaiter *list.Element
 	stallTimer  *time.Timer
+	// isDialRequested is set by ReplaceIfSilent, until the next dial or response.
+	isDialRequested bool
 	// Every dial since outageTime has failed, the latest with dialErr. None starts before redialTime.
 	dialErr                error
 	outageTime, redialTime time.Time
@@ -67,7 +70,6 @@ type connWaiter struct {
 	pipelinedCall *pipelinedCall
 	// request is the whole HTTP request, or nil if it may not be pipelined.
 	request []byte
-	isRead  bool
 	// sent is notified when the request is pipelined. The call reports that itself, because no callback may run under connPool.mutex.
 	sent chan struct{}
 }
@@ -84,9 +86,9 @@ type httpConn struct {
 	shortCallTime                       time.Time
 	idleTime                            time.Time
 	acceptsPipelinedCalls, isDiscarding bool
-	// hasOnlyReads describes the requests of the current pipeline.
-	hasOnlyReads   bool
-	pipelinedCalls []*pipelinedCall
+	// isDiscardingLongCall says that shortCallTime belongs to a canceled call that was not short.
+	isDiscardingLongCall bool
+	pipelinedCalls       []*pipelinedCall
 }
 
 type connLease struct {
@@ -103,7 +105,7 @@ func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
 }
 
 // acquireConn leases a connection that the caller must pass to releaseConn. It may pipeline request, unless that is nil.
-func (p *connPool) acquireConn(ctx context.Context, route string, request []byte) connLease {
+func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 	p.mutex.Lock()
 	if p.open == nil {
 		p.mutex.Unlock()
@@ -113,7 +115,7 @@ func (p *connPool) acquireConn(ctx context.Context, route string, request []byte
 		p.mutex.Unlock()
 		return connLease{conn: conn}
 	}
-	waiting := &connWaiter{arrivalTime: time.Now(), leases: make(chan connLease, 1), request: request, isRead: isRead(route), sent: make(chan struct{}, 1)}
+	waiting := &connWaiter{arrivalTime: time.Now(), leases: make(chan connLease, 1), request: request, sent: make(chan struct{}, 1)}
 	waiting.element = p.waiters.PushBack(waiting)
 	p.sendPipelinedCalls()
 	p.startDials()
@@ -142,7 +144,7 @@ func (p *connPool) cancelWaiter(waiting *connWaiter, isSuperseded bool) {
 		waiting.pipelinedCall.detachWaiter()
 	} else if len(waiting.leases) == 0 {
 		if p.waiters.Remove(waiting.element); isSuperseded {
-			p.abandonOverdueDial()
+			p.abandonUnneededDial(p.hasDialBudget)
 		}
 	} else if lease := <-waiting.leases; lease.isSent {
 		go p.discardResponse(lease.conn)
@@ -170,6 +172,7 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.isDialRequested, conn.isDiscardingLongCall = false, false
 	switch conn.isReused, conn.isDiscarding, conn.shortCallTime = true, false, (time.Time{}); {
 	case !isReusable:
 		delete(p.open, conn)
@@ -179,7 +182,7 @@ func (p *connPool) releaseConn(conn *httpConn, isReusable bool) {
 	default:
 		conn.acceptsPipelinedCalls = false
 		p.offerConn(conn)
-		p.abandonOverdueDial()
+		p.abandonUnneededDial(false)
 	}
 	p.startDials()
 }
@@ -196,15 +199,16 @@ func (p *connPool) closeIdleConns() {
 }
 
 // closeIdleConnsIfSilent is closeIdleConns unless a call has succeeded within duration. After a change of network, all connections are dead.
-func (p *connPool) closeIdleConnsIfSilent(duration time.Duration) {
+func (p *connPool) closeIdleConnsIfSilent(duration time.Duration) (isSilent bool) {
 	p.mutex.Lock()
-	isSilent := time.Since(p.idleTime) >= duration
+	isSilent = time.Since(p.idleTime) >= duration
 	for conn := range p.open {
 		conn.acceptsPipelinedCalls = conn.acceptsPipelinedCalls && !isSilent
 	}
 	if p.mutex.Unlock(); isSilent {
 		p.closeIdleConns()
 	}
+	return isSilent
 }
 
 // CloseIfSilent closes the idle HTTP connections and pipelines no further call on the others, unless a call has succeeded within duration.
@@ -347,14 +351,14 @@ func (p *connPool) dialAtOnce() {
 	}
 	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), maxDialCount) {
 		ctx, cancel := context.WithCancel(p.ctx)
-		p.dialCount, p.dialTime, p.abandonDial = p.dialCount+1, time.Now(), cancel
+		p.dialCount, p.dialTime, p.abandonDial, p.isDialRequested = p.dialCount+1, time.Now(), cancel, false
 		go p.dial(ctx, cancel)
 	}
 }
 
-// abandonOverdueDial ends a slow dial that no call needs any more. After a stall, the node then skips its handshake.
-func (p *connPool) abandonOverdueDial() {
-	if p.prefersOneConn && p.dialCount == 1 && p.waiters.Len() == 0 && time.Since(p.dialTime) > p.dialDuration+queueMargin {
+// abandonUnneededDial ends a dial that no call needs any more, if it is slow or with isImmediate. After a stall, the node then skips its handshake.
+func (p *connPool) abandonUnneededDial(isImmediate bool) {
+	if p.prefersOneConn && p.dialCount == 1 && p.waiters.Len() == 0 && (isImmediate || time.Since(p.dialTime) > p.dialDuration+queueMargin) {
 		p.abandonDial()
 	}
 }

@@ -38,7 +38,7 @@ func TestOverlappingCallsShareOneConnection(t *testing.T) {
 			var calls sync.WaitGroup
 			for range test.callCount {
 				calls.Go(func() {
-					lease := pool.acquireConn(t.Context(), "", nil)
+					lease := pool.acquireConn(t.Context(), nil)
 					if lease.err != nil {
 						t.Error(lease.err)
 						return
@@ -73,7 +73,7 @@ func TestFailedDialDelaysTheNextForAllCalls(t *testing.T) {
 		}
 		pool := newConnPool(target, 16, true)
 		defer pool.close()
-		for pool.acquireConn(t.Context(), "", nil).err != nil {
+		for pool.acquireConn(t.Context(), nil).err != nil {
 			time.Sleep(10 * time.Millisecond)
 		}
 		if elapsed := time.Since(start); dialCount > 50 || elapsed > outageDuration+maxDialBackoff {

@@ -1,24 +1,35 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // stalledDialDelay follows the latest request to a node that answers on neither of two connections, and grows with each further one.
 // A further one would not help, and its handshake would prolong an overload.
 const stalledDialDelay, maxStalledDialDelay = 4 * time.Second, 8 * time.Second
 
-// markDiscarding counts conn, whose call was canceled, as unanswered even if that was a long call.
-func (p *connPool) markDiscarding(conn *httpConn) {
+// markDiscarding counts conn, whose call on route was canceled, as unanswered even if that was a long call.
+// A proof may wait for archived hashes at a node that answers all else, so one that was canceled holds back no other call.
+func (p *connPool) markDiscarding(conn *httpConn, route string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if conn.isDiscarding = true; conn.shortCallTime.IsZero() {
-		conn.shortCallTime = time.Now().Add(-p.dialDuration - queueMargin)
+	if conn.isDiscarding = true; conn.shortCallTime.IsZero() || route == protocol.RouteProof {
+		conn.shortCallTime, conn.isDiscardingLongCall = time.Now().Add(-p.dialDuration-queueMargin), true
+		if p.recallPipelinedCalls(conn) {
+			p.dialForWaiters()
+		}
 	}
 }
 
 // deferStalledDials reports whether the waiters of a session must wait for that delay. The caller holds the mutex.
 func (p *connPool) deferStalledDials() bool {
-	if !p.prefersOneConn || p.waiters.Len() == 0 || p.isBurst() {
+	if !p.prefersOneConn || p.waiters.Len() == 0 || p.isBurst() || p.isDialRequested {
 		return false
+	}
+	if p.awaitsDialRequest() {
+		return true
 	}
 	busyCount, minAge := 0, maxStalledDialDelay
 	for conn := range p.open {

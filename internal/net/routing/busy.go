@@ -1,0 +1,74 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// A node that names retry times is alive, and the others probably have the same problem. So its client dials none of them, for a bounded time.
+const (
+	// One retry time defers a dial for slowDialDelay, which covers the pause for it. An edge's sign of life defers that of a server for edgeSilence.
+	edgeSilence = 5 * time.Second
+	// An edge that names only retry times defers the dial of another edge for a random time from minEdgeBusyLimit to three times that.
+	minEdgeBusyLimit = 20 * time.Second
+	// It defers the dial of a server for fallbackBusyFactor times as long. The servers cannot take the connections of the edges' clients.
+	fallbackBusyFactor = 3
+	// A node's busy time restarts with its next answer, or after busyMemory without a retry time.
+	busyMemory = 2 * fallbackDuration
+)
+
+// liveness is what the latest calls have shown of one node. Its times are uptimes.
+type liveness struct {
+	// aliveAt is the time of the latest answer or retry time, or 0 after another error. isBusy says that it was a retry time.
+	aliveAt time.Duration
+	isBusy  bool
+	// Every sign of life from busySince to busyAt was a retry time. That defers dials for busyLimit. busyAt is 0 after an answer.
+	busySince, busyAt, busyLimit time.Duration
+	// isUnreachable says that the latest attempt got no TCP connection.
+	isUnreachable bool
+}
+
+func isBusy(err error) bool {
+	return err != nil && getErrorCode(err) == protocol.CodeOverloaded && getRetryAfter(err) > 0
+}
+
+func (l *liveness) recordOutcome(now time.Duration, isEdge bool, err error) {
+	switch {
+	case err == nil:
+		l.aliveAt, l.isBusy, l.busyAt = now, false, 0
+	case isBusy(err):
+		if l.busyAt == 0 || now-l.busyAt > busyMemory {
+			if l.busySince, l.busyLimit = now, maxOverloadWait; isEdge {
+				l.busyLimit = minEdgeBusyLimit + applyJitter(2*minEdgeBusyLimit, 1)
+			}
+		}
+		l.aliveAt, l.isBusy, l.busyAt = now, true, now
+	case getErrorCode(err) != 0: // A canceled call shows nothing.
+		l.aliveAt = 0
+	}
+}
+
+// findLiveNode returns the node that defers a dial of the one at dialIndex, or -1, and until when. That is a node that
+// is busy, or for a server also an edge that has answered since the uptime startedAt. The caller holds the mutex.
+func (b *Balancer) findLiveNode(request *Request, dialIndex int, startedAt, now time.Duration) (liveIndex int, silentAt time.Duration) {
+	liveIndex = -1
+	for index := range b.loads {
+		load, isEdgeOfFallback := &b.loads[index], index < b.options.EdgeCount && b.isFallback(dialIndex)
+		end := load.aliveAt + edgeSilence
+		switch {
+		case load.aliveAt == 0 || index == dialIndex || b.isFallback(index) && !b.isFallback(dialIndex):
+			continue
+		case load.isBusy && isEdgeOfFallback:
+			end = min(end, load.busySince+fallbackBusyFactor*load.busyLimit)
+		case load.isBusy:
+			end = min(load.aliveAt+slowDialDelay, load.busySince+load.busyLimit)
+		case !isEdgeOfFallback || load.aliveAt <= startedAt:
+			continue
+		}
+		if end > max(now, silentAt) && !request.avoids(b.servers[index]) {
+			liveIndex, silentAt = index, end
+		}
+	}
+	return liveIndex, silentAt
+}
