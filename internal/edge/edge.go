@@ -60,6 +60,7 @@ type edge struct {
 	ledger         *rpc.Client
 	relay          *relay.Relay
 	advertiser     *edgelist.Advertiser
+	edgeList       atomic.Pointer[protocol.EdgeList]
 	upstream       atomic.Pointer[upstream]
 	metrics        *metrics
 	// serverSeed orders the servers during one tick.
@@ -130,7 +131,7 @@ func (e *edge) serve(callerCtx context.Context) error {
 	ctx, stop := context.WithCancel(context.WithoutCancel(callerCtx))
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, task := range []func(context.Context) error{e.node.Serve, e.relay.Run, e.runTicks, e.followLedger, e.takeovers.Run, e.followEdgeList} {
+	for _, task := range []func(context.Context) error{e.node.Serve, e.relay.Run, e.runTicks, e.followLedger, e.takeovers.Run, e.followEdgeList, e.trackOutageScope} {
 		group.Go(func() error { return task(ctx) })
 	}
 	select {
@@ -201,6 +202,7 @@ func (e *edge) followEdgeList(ctx context.Context) error {
 		if response.Edges != nil {
 			digest = response.Edges.ComputeDigest()
 			e.advertiser.SetEdges(*response.Edges)
+			e.edgeList.Store(response.Edges)
 		}
 		e.node.SetReady()
 	}
@@ -212,8 +214,9 @@ func (e *edge) probeServers(ctx context.Context) error {
 	if !e.needsProbe.Load() {
 		return nil
 	}
-	request := protocol.ReadRequest{Nonce: protocol.GenerateHash(), Queries: []protocol.KeyQuery{{Key: "readiness-probe", KnownVersion: protocol.AnyVersion}}}
-	err := e.queryServer(ctx, protocol.RouteRead, &request, new(protocol.ReadResponse))
-	e.needsProbe.Store(err != nil)
+	err := e.queryServer(ctx, protocol.RouteRead, newProbeRequest(), new(protocol.ReadResponse))
+	if e.needsProbe.Store(err != nil); err == nil {
+		e.outage.isStalled.Store(false)
+	}
 	return err
 }

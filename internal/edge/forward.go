@@ -42,6 +42,12 @@ func (u *upstream) selectPool(route string, requestBytes int) *serverPool {
 
 // forwardCall answers call with a server's response to the same request. It does not block.
 func (e *edge) forwardCall(call *inbound.Call, route string) {
+	isWrite := route == protocol.RouteWrite || route == protocol.RouteConfirmedWrite
+	if err := e.outage.checkStall(); err != nil && isWrite {
+		e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()
+		call.Fail(err)
+		return
+	}
 	if !e.forwardedCalls.Reserve(call.GetConnectionID(), 1, maxSmallCalls, sharedForwardedCalls) {
 		e.metrics.overloads.Inc()
 		call.Fail(errOverloaded)
@@ -49,6 +55,9 @@ func (e *edge) forwardCall(call *inbound.Call, route string) {
 	}
 	e.calls.Go(func() {
 		defer e.forwardedCalls.Release(call.GetConnectionID(), 1)
+		if isWrite {
+			defer e.outage.watchBatch(0, func() { call.Fail(newOutageRefusal()) })(false)
+		}
 		response, err := e.upstream.Load().selectPool(route, len(call.Request)).callServer(call.Context(), route, call.Request)
 		if err != nil {
 			e.metrics.forwardedCalls.WithLabelValues(route, "failed").Inc()

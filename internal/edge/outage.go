@@ -10,8 +10,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// While the servers are reachable and cannot answer, an edge names a retry time. That keeps its clients
-// from dialing them, which would prolong the outage (journal/flash-crowd.md).
+// While the servers answer no edge, an edge names a retry time. That keeps its clients from dialing
+// the other edges and the servers, which would prolong the outage (journal/provider-dial-budget.md).
 const (
 	// If no batch is answered and minStalledReads wait, a read is refused after stallDelay, before its client hedges.
 	stallDelay, minStalledReads = 850 * time.Millisecond, 256
@@ -26,15 +26,33 @@ type outageDetector struct {
 	// answeredAt is the time of the latest answered batch, and waitingReadCount counts the reads of those in flight.
 	answeredAt       atomic.Pointer[time.Time]
 	waitingReadCount atomic.Int64
+	// isStalled says that a batch was refused as part of a stall, and none has been answered since.
+	isStalled atomic.Bool
+	// scope holds the outageScope that the other edges have shown.
+	scope atomic.Int32
+}
+
+// isLocal reports whether this edge's clients would be served elsewhere.
+func (d *outageDetector) isLocal() bool {
+	scope := outageScope(d.scope.Load())
+	return scope == scopeLocal || scope == scopeUnknown && d.isCutOff.Load()
+}
+
+// checkStall refuses a new read or write during a stall, which then leaves no backlog. The reads in flight show when it ends.
+func (d *outageDetector) checkStall() error {
+	if d.isStalled.Load() && d.waitingReadCount.Load() >= minStalledReads && !d.isLocal() {
+		return newOutageRefusal()
+	}
+	return nil
 }
 
 func newOutageRefusal() error {
 	return &protocol.Error{Code: protocol.CodeOverloaded, Message: "the servers do not answer this edge yet", RetryAfter: minOutageRetryTime + rand.N(3*minOutageRetryTime)}
 }
 
-// convertError returns the refusal for a call that failed upstream with err. It is fallback unless that call timed out at reachable servers.
+// convertError returns the refusal for a call that failed upstream with err. It is fallback unless that call timed out in an outage that is not local.
 func (d *outageDetector) convertError(err, fallback error) error {
-	if errors.Is(err, clienterror.ErrUnavailable) && !d.isCutOff.Load() {
+	if errors.Is(err, clienterror.ErrUnavailable) && !d.isLocal() {
 		return newOutageRefusal()
 	}
 	return fallback
@@ -55,8 +73,9 @@ func (d *outageDetector) watchBatch(readCount int, refuse func()) (finish func(i
 	result := make(chan bool, 1)
 	timer := time.AfterFunc(stallDelay, func() {
 		answeredAt := d.answeredAt.Load()
-		isStalled := (answeredAt == nil || time.Since(*answeredAt) > stallDelay/2) && d.waitingReadCount.Load() >= minStalledReads && !d.isCutOff.Load()
+		isStalled := (answeredAt == nil || time.Since(*answeredAt) > stallDelay/2) && d.waitingReadCount.Load() >= minStalledReads && !d.isLocal()
 		if isStalled {
+			d.isStalled.Store(true)
 			refuse()
 		}
 		result <- isStalled
@@ -64,6 +83,8 @@ func (d *outageDetector) watchBatch(readCount int, refuse func()) (finish func(i
 	return func(isAnswered bool) bool {
 		if d.waitingReadCount.Add(-int64(readCount)); isAnswered {
 			d.answeredAt.Store(new(time.Now()))
+			d.isStalled.Store(false)
+			d.isCutOff.Store(false)
 		}
 		return !timer.Stop() && <-result
 	}

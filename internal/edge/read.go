@@ -33,6 +33,11 @@ func (e *edge) admitRead(call *inbound.Call, takesConfirmation bool) {
 	read := &readCall{Read: receipt.Read{TakesConfirmation: takesConfirmation}, call: call}
 	err := e.checkServing()
 	if err == nil {
+		if err = e.outage.checkStall(); err != nil {
+			e.metrics.failedReads.Inc()
+		}
+	}
+	if err == nil {
 		err = read.Decode(call.Request)
 	}
 	switch keyCount := int64(len(read.Request.Queries)); {

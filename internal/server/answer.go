@@ -56,6 +56,11 @@ func (r *replica) dispatchTick(tick agreedTick) {
 func (r *replica) answerTick(tick agreedTick, checkpoint protocol.Checkpoint, cosignatures []protocol.Cosignature) {
 	if checkpoint.Size == 0 {
 		for _, pending := range tick.Submissions {
+			for _, read := range pending.Requests.reads {
+				if err := r.confirmer.signing.checkStall(read.call); err != nil {
+					read.call.Fail(err)
+				}
+			}
 			r.failCalls(&pending.Requests, errUnconfirmed)
 		}
 		r.releaseTick(tick)

@@ -33,6 +33,7 @@ type confirmer struct {
 	pushes     *queue.Queue[cosigning.Push]
 	checkpoint atomic.Pointer[protocol.Checkpoint]
 	forcer     forcer
+	signing    signingMonitor
 
 	mutex sync.Mutex
 	core  *cosigningCore
@@ -72,11 +73,14 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	f.mutex.Lock()
 	now := time.Since(f.startTime)
 	f.core.SetLeader(now, f.replica.cluster.GetStatus().Leader)
-	f.core.SetSignsUnconfirmed(f.replica.config.SignsUnconfirmed || f.replica.config.signingOverride.Load())
+	signsUnconfirmed := f.replica.config.SignsUnconfirmed || f.replica.config.signingOverride.Load()
+	f.core.SetSignsUnconfirmed(signsUnconfirmed)
 	event(f.core, now)
-	if checkpoint := f.core.GetStatus().Checkpoint; checkpoint != f.getCheckpoint() {
-		f.checkpoint.Store(new(checkpoint))
+	status := f.core.GetStatus()
+	if status.Checkpoint != f.getCheckpoint() {
+		f.checkpoint.Store(new(status.Checkpoint))
 	}
+	f.signing.recordStatus(now, &status, signsUnconfirmed)
 	effects := f.core.TakeEffects()
 	for _, push := range effects.Pushes {
 		f.pushes.Add(push)

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"sync"
@@ -79,8 +80,13 @@ func TestEveryReplicaSignsOnlyWhileAQuorumCosigns(t *testing.T) {
 	for _, target := range c.replicas {
 		for route, request := range map[string]wire.Message{protocol.RouteRead: read, protocol.RouteConfirmedRead: read, protocol.RouteWrite: write, protocol.RouteConfirmedWrite: write} {
 			calls.Go(func() {
-				if err := c.call(target.client, route, request, new(wire.Empty)); !protocol.HasCode(err, protocol.CodeUnavailable) {
-					t.Errorf("%s has error %v without a quorum; expected CodeUnavailable", route, err)
+				expectedCode := protocol.CodeUnavailable
+				if request == read {
+					expectedCode = protocol.CodeOverloaded // Its retry time keeps the client from dialing the other replicas.
+				}
+				err := c.call(target.client, route, request, new(wire.Empty))
+				if refusal, found := errors.AsType[*protocol.Error](err); !found || refusal.Code != expectedCode || (refusal.RetryAfter > 0) != (request == read) {
+					t.Errorf("%s has error %v without a quorum; expected status %d", route, err, expectedCode)
 				}
 			})
 		}

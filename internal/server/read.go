@@ -81,7 +81,7 @@ func (r *replica) releaseBuffer(buffer *responseBuffer) {
 // admitRead runs on the connection's goroutine.
 func (r *replica) admitRead(call *inbound.Call, takesConfirmation bool) {
 	read := &readCall{Read: receipt.Read{TakesConfirmation: takesConfirmation}, call: call}
-	err := cmp.Or(r.ledger.checkRetirement(false), r.checkAdmission())
+	err := cmp.Or(r.ledger.checkRetirement(false), r.checkAdmission(), r.confirmer.signing.checkStall(call))
 	if err == nil {
 		err = read.Decode(call.Request)
 	}

@@ -1,0 +1,46 @@
+package server
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// Without a quorum of aggregators no replica can sign. A replica then names a retry time, so that its clients dial no other (journal/provider-dial-budget.md).
+const (
+	// minSigningStall exceeds the round trip to any aggregator.
+	minSigningStall = time.Second
+	// The retry time is between minStallRetryTime and four times that.
+	minStallRetryTime = 250 * time.Millisecond
+)
+
+// signingMonitor detects that heads wait for cosignatures and no checkpoint follows.
+type signingMonitor struct {
+	isStalled atomic.Bool
+	// The confirmer's mutex guards the size of the latest checkpoint and its time.
+	checkpointSize uint64
+	checkpointTime time.Duration
+}
+
+func (m *signingMonitor) recordStatus(now time.Duration, status *cosigning.Status, signsUnconfirmed bool) {
+	if status.Checkpoint.Size != m.checkpointSize {
+		m.checkpointSize, m.checkpointTime = status.Checkpoint.Size, now
+	}
+	if isStalled := !signsUnconfirmed && !status.HasQuorum && min(status.Lag, now-m.checkpointTime) >= minSigningStall; isStalled != m.isStalled.Load() {
+		m.isStalled.Store(isStalled)
+	}
+}
+
+// checkStall returns the refusal of a client's read during a stall, or nil. An edge names its own retry times.
+func (m *signingMonitor) checkStall(call *inbound.Call) error {
+	if !m.isStalled.Load() || call.IsFromRegisteredNode() {
+		return nil
+	}
+	return &protocol.Error{
+		Code: protocol.CodeOverloaded, Message: "2f+1 aggregators do not cosign the log, so no replica can answer", RetryAfter: minStallRetryTime + rand.N(3*minStallRetryTime),
+	}
+}
