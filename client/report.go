@@ -53,7 +53,7 @@ func (c *Client) sendReport(request *session.ReportRequest, delivered <-chan str
 		return c.network.callReportRoute(request, delivered)
 	})
 	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
-	if result != (session.ReportResult{}) && !result.IsOverloaded && c.network.status.awaitRecent(c.network.ctx) == nil {
+	if result != (session.ReportResult{}) && !result.IsOverloaded && !result.IsDropped && c.network.status.awaitRecent(c.network.ctx) == nil {
 		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
 	}
 	_ = c.persist() // the next operation repeats a failed commit and reports it
@@ -118,7 +118,8 @@ func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-ch
 		err = member.CallWire(ctx, protocol.RouteReport, wire.Encode(&request.Message), &answer)
 	}
 	if err != nil {
-		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded)}, errors.Is(ctx.Err(), context.DeadlineExceeded)
+		isDropped := !isSent.Load() && protocol.HasCode(err, protocol.CodeUnavailable) && !transport.IsUnreachable(err) && !errors.Is(err, transport.ErrKeyMismatch)
+		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded), IsDropped: isDropped}, errors.Is(ctx.Err(), context.DeadlineExceeded)
 	}
 	return request.VerifyAnswer(&answer), false
 }

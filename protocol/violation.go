@@ -8,7 +8,7 @@ import (
 
 // Routes that spare the clients of a log with evidence their reports.
 const (
-	RouteViolation      = "/v1/violation"       // TreeHead, ViolationNotice; on an aggregator of group 0
+	RouteViolation      = "/v1/violation"       // Checkpoint, ViolationNotice; on an aggregator of group 0
 	RouteRelayViolation = "/v1/relay/violation" // Checkpoint, ViolationNotices
 )
 

@@ -40,7 +40,7 @@ var requestTypes = map[string]wire.Message{
 	api.RouteStage:         new(api.StageRequest),
 	protocol.RouteProgress: new(protocol.ProgressRequest), protocol.RouteBundleProof: new(protocol.BundleProofRequest), protocol.RouteLogProof: new(protocol.LogProofRequest),
 	protocol.RouteBoundary: new(protocol.Hash), protocol.RouteRelayBoundary: new(protocol.Hash), protocol.RouteEdges: new(protocol.Hash),
-	protocol.RouteViolation: new(protocol.TreeHead), protocol.RouteRelayViolation: new(protocol.Checkpoint),
+	protocol.RouteViolation: new(protocol.Checkpoint), protocol.RouteRelayViolation: new(protocol.Checkpoint),
 	protocol.RouteForce:           new(protocol.ForceRequest),
 	protocol.RouteVoidedDeletions: new(protocol.VoidedDeletionsRequest), api.RouteHashGroup: new(api.HashGroupRequest),
 	protocol.RouteMemberRead: new(protocol.MemberReadRequest), protocol.RouteRetire: new(protocol.Transaction), protocol.RouteSubmit: new(protocol.Transaction), aggregator.RouteGossip: new(audit.Gossip),

@@ -100,8 +100,10 @@ type intake struct {
 	receivedBatches               chan []*submission // relayed batches that are verified as they are
 	waiting, checked              chan []*submission
 	// uploadSlots bounds the reports and queries whose receipts are being examined.
-	uploadSlots    chan struct{}
-	forwardedCount atomic.Int64
+	uploadSlots                     chan struct{}
+	forwardedCount, heldReportCount atomic.Int64
+	// sharedForwardings maps a forwardingKey to the function that returns the peers' acknowledgments.
+	sharedForwardings sync.Map
 	// awaitedUntil is the uptime until which a view query may wait for the replay.
 	awaitedUntil atomic.Int64
 	// attestedViews maps the hash of a recent attestation to its unmatched views. A miss costs only a second conviction for one cheat.

@@ -38,6 +38,8 @@ type replayedLog struct {
 	// isReserveSpent says that less than a quarter of it is free.
 	isReserveSpent atomic.Bool
 	size           wait.Value[uint64]
+	// growthTime is the uptime at which the log or its checkpoint last grew.
+	growthTime atomic.Int64
 	// replaceableSize is a saved size whose state is the earliest that the store keeps.
 	replaceableSize atomic.Uint64
 }

@@ -112,6 +112,7 @@ func (a logAuditor) BeforeReplace() error {
 }
 
 func (a logAuditor) OnGrowth() {
+	a.log.growthTime.Store(int64(time.Since(a.startTime)))
 	a.log.size.Update(func(size *uint64) { *size = a.log.Size() })
 }
 

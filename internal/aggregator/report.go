@@ -3,6 +3,8 @@ package aggregator
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
@@ -16,6 +18,11 @@ const (
 	maxForwardedReports = 8 << 10
 	// forwardingTimeout allows a peer's hold and a long round trip. With this node's own hold, it is less than the time after which a client asks another member.
 	forwardingTimeout = 750 * time.Millisecond
+	// Until reportReplayTimeout after the log's latest growth, up to maxHeldReports wait for their views before their receipts are examined.
+	reportReplayTimeout = 750 * time.Millisecond
+	maxHeldReports      = 16 << 10
+	// sharedForwardingLifetime is less than the time after which a client repeats a report for its confirmation.
+	sharedForwardingLifetime = 400 * time.Millisecond
 )
 
 func (i *intake) newReportHandler() inbound.Handler {
@@ -29,6 +36,7 @@ func (i *intake) handleReport(ctx context.Context, report *protocol.ViewReport) 
 	if err := i.checkViewQuery(report.Log, report.View); err != nil {
 		return nil, err
 	}
+	i.waitForReportedView(ctx, report)
 	receiptErr := i.addReportedReceipts(report)
 	result, err := i.waitForViewResult(ctx, report.View, receiptErr == nil)
 	if err != nil {
@@ -45,13 +53,35 @@ func (i *intake) handleReport(ctx context.Context, report *protocol.ViewReport) 
 		own = result.membership.AcknowledgeReport(report, result.membership.Member, result.Status, receiptErr == nil, i.node.Key)
 	}
 	answer := &protocol.ReportAnswer{Acknowledgments: []protocol.ReportAcknowledgment{own}}
-	if report.NeedsForwarding && !result.isConfirmed && (!isMatched || !report.OmitsEvidence) {
+	switch {
+	case !report.NeedsForwarding || result.isConfirmed:
+	case !isMatched:
 		answer.Acknowledgments = append(answer.Acknowledgments, i.forwardReport(result.membership, *report)...)
+	case !report.OmitsEvidence:
+		answer.Acknowledgments = append(answer.Acknowledgments, i.forwardMatchedReport(result.membership, *report)...)
 	}
 	if !report.OmitsEvidence {
 		answer.Evidence = i.cosigning.Load().evidence
 	}
 	return answer, nil
+}
+
+// waitForReportedView lets a growing log reach the view. If the provider streams no entries, nearly every report precedes them,
+// and the examination of its receipts costs several times as much as its answer (journal/reports-before-the-replay.md).
+func (i *intake) waitForReportedView(ctx context.Context, report *protocol.ViewReport) {
+	isReplayed := func(uint64) bool { return i.log.GetCheckpointSize() >= report.View.Size }
+	if !report.NeedsForwarding || len(report.Receipts) == 0 || isReplayed(0) {
+		return
+	}
+	deadline := time.Duration(i.log.growthTime.Load()) + reportReplayTimeout
+	defer i.heldReportCount.Add(-1)
+	if i.heldReportCount.Add(1) > maxHeldReports {
+		return
+	}
+	ctx, cancel := context.WithDeadline(ctx, i.startTime.Add(deadline))
+	defer cancel()
+	i.awaitedUntil.Store(int64(max(deadline, time.Since(i.startTime)+unknownViewTimeout)))
+	_, _ = i.log.size.Until(ctx, isReplayed) // After a timeout, the receipts are examined.
 }
 
 // addReportedReceipts returns nil or audit.ErrReceiptBudget if it has compared each receipt with the log.
@@ -86,6 +116,29 @@ func (i *intake) waitForViewResult(ctx context.Context, view protocol.Checkpoint
 	case <-ctx.Done():
 		return viewResult{}, ctx.Err()
 	}
+}
+
+type forwardingKey struct {
+	view       protocol.TreeHead
+	membership *audit.Membership
+}
+
+// forwardMatchedReport is forwardReport for a view in this node's log. Its reports share the acknowledgments of 2f peers that have it too, which cover no receipts.
+func (i *intake) forwardMatchedReport(membership *audit.Membership, report protocol.ViewReport) []protocol.ReportAcknowledgment {
+	key := forwardingKey{report.View.TreeHead, membership}
+	forward, isShared := i.sharedForwardings.LoadOrStore(key, sync.OnceValue(func() []protocol.ReportAcknowledgment {
+		acknowledgments := i.forwardReport(membership, report)
+		time.AfterFunc(sharedForwardingLifetime, func() { i.sharedForwardings.Delete(key) })
+		return acknowledgments
+	}))
+	acknowledgments := forward.(func() []protocol.ReportAcknowledgment)()
+	isUnmatched := func(acknowledgment protocol.ReportAcknowledgment) bool {
+		return acknowledgment.Status != protocol.ViewMatched
+	}
+	if isShared && slices.ContainsFunc(acknowledgments, isUnmatched) {
+		return i.forwardReport(membership, report)
+	}
+	return acknowledgments
 }
 
 // forwardReport gives report to every peer, and returns the first 2f acknowledgments. The client verifies them.

@@ -1,8 +1,13 @@
 package aggregator
 
 import (
+	"regexp"
+	"strconv"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -68,5 +73,50 @@ func TestReportWithAnInvalidReceiptIsRefused(t *testing.T) {
 	report := &protocol.ViewReport{Log: c.server.log.ID, View: c.server.forkLog().AppendTick(protocol.Hash{1}), Receipts: [][]byte{{0xff}}}
 	if err := c.callAggregator(0, protocol.RouteReport, report, new(protocol.ReportAnswer)); !protocol.HasCode(err, protocol.CodeInvalid) {
 		t.Fatalf("error is %v; expected code invalid", err)
+	}
+}
+
+// The receipt is invalid, so only a member that skips its examination answers.
+func TestReportJustBeforeItsEntriesNeedsNoExamination(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2)
+	c.waitUntil("a report that precedes its entries is matched", func() bool {
+		c.waitForCosignature(0, c.server.writeKey("key", "value").Size)
+		ahead := c.server.forkLog()
+		ahead.AppendTick(protocol.Hash{}) // forkLog has added this tick to the server's log.
+		report := &protocol.ViewReport{Log: c.server.log.ID, View: ahead.AppendTick(protocol.Hash{}), Receipts: [][]byte{{0xff}}, NeedsForwarding: true}
+		var call sync.WaitGroup
+		var err error
+		call.Go(func() { _, err = c.clients[0].Call(c.ctx, protocol.RouteReport, wire.Encode(report)) })
+		time.Sleep(100 * time.Millisecond)
+		c.server.editLog(func(*protocoltest.Log) {})
+		call.Wait()
+		return err == nil
+	})
+}
+
+func TestReportsOfOneMatchedViewShareTheirForwarding(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t)
+	c.startAggregators(0, 1, 2)
+	served, view := c.server.forkLog().Observe("key", protocol.Hash{1}), c.server.writeKey("key", "revoked")
+	for index := range 3 {
+		c.waitForCosignature(index, view.Size)
+	}
+	c.sendReport(0, served.Checkpoint, served) // The evidence ends the cosigning, so that later views are forwarded.
+	view = c.server.writeKey("key", "later")
+	for index := range 3 {
+		c.requireNoError(c.callAggregator(index, protocol.RouteViolation, &view, new(protocol.ViolationNotice)))
+	}
+	const reportCount = 64
+	var reports sync.WaitGroup
+	for range reportCount {
+		reports.Go(func() { c.sendReport(0, view) })
+	}
+	reports.Wait()
+	match := regexp.MustCompile(`view_queries_total (\d+)`).FindStringSubmatch(c.getPath(1, "/metrics"))
+	if count, err := strconv.Atoi(match[1]); err != nil || count < 1 || count >= reportCount {
+		t.Errorf("a peer has received %s reports; expected fewer than %d", match[1], reportCount)
 	}
 }

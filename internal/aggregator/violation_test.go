@@ -15,13 +15,13 @@ func TestViolationNoticeNeedsEvidenceAndAMatchedView(t *testing.T) {
 	view := c.server.writeKey("key", "revoked")
 	c.waitForCosignature(0, view.Size)
 	var notice protocol.ViolationNotice
-	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&view.TreeHead)); !protocol.HasCode(err, protocol.CodeUnavailable) {
+	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&view)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Fatalf("the error without evidence is %v; expected CodeUnavailable", err)
 	}
 	c.sendReport(0, served.Checkpoint, served)
-	c.requireNoError(c.callAggregator(0, protocol.RouteViolation, &view.TreeHead, &notice))
+	c.requireNoError(c.callAggregator(0, protocol.RouteViolation, &view, &notice))
 	c.requireNoError(c.getCosigners().VerifyViolationNotice(view.TreeHead, &notice))
-	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&served.Checkpoint.TreeHead)); !protocol.HasCode(err, protocol.CodeUnavailable) {
+	if _, err := c.clients[0].Call(c.ctx, protocol.RouteViolation, wire.Encode(&served.Checkpoint)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Fatalf("the error for the victim's view is %v; expected CodeUnavailable", err)
 	}
 }

@@ -124,9 +124,9 @@ func (r *testRelay) serveAggregator(server *inbound.Server, member int, injected
 		signed := r.cosigners.SignBoundary(*nonceRoot, protocol.EpochResponse{Epoch: epoch}, member, key)
 		return &signed, []*protocol.Signature{&signed.Signature}
 	})
-	handleWithFault(server, protocol.RouteViolation, injected, func(view *protocol.TreeHead) (wire.Message, []*protocol.Signature) {
+	handleWithFault(server, protocol.RouteViolation, injected, func(view *protocol.Checkpoint) (wire.Message, []*protocol.Signature) {
 		r.noticeCount.Add(1)
-		notice := r.cosigners.SignViolationNotice(*view, member, key)
+		notice := r.cosigners.SignViolationNotice(view.TreeHead, member, key)
 		return &notice, []*protocol.Signature{&notice.Signature}
 	})
 	handleWithFault(server, protocol.RouteLogStatus, injected, func(*wire.Empty) (wire.Message, []*protocol.Signature) {

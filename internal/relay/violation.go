@@ -93,7 +93,7 @@ func (r *Relay) collectNotices(cosigners *protocol.Cosigners, view protocol.Chec
 	for member, aggregator := range cosigners.Group {
 		go func() {
 			answer := new(protocol.ViolationNotice)
-			if r.callNode(ctx, aggregator, protocol.RouteViolation, wire.Encode(&view.TreeHead), answer) != nil ||
+			if r.callNode(ctx, aggregator, protocol.RouteViolation, wire.Encode(&view), answer) != nil ||
 				answer.Member != uint64(member) || cosigners.VerifyViolationNotice(view.TreeHead, answer) != nil {
 				answer = nil
 			}

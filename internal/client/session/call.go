@@ -83,7 +83,7 @@ func (c *Core) StartCall(now time.Duration, policy Policy, isWrite bool, queries
 	if err := c.CheckOperation(); err != nil {
 		return nil, err
 	}
-	if policy == PolicyRequire && !isWrite && c.areReadsPaused(now) {
+	if policy == PolicyRequire && !isWrite && (c.areReadsPaused(now) || c.holdPausedRead(now)) {
 		return nil, ErrReadsPaused
 	}
 	s := &c.confirmation
@@ -154,7 +154,7 @@ func (c *Core) ReceiveResponse(now time.Duration, call *Call) error {
 	c.recordVersions(call.versions)
 	c.state.Views = c.state.Views.extend(call.Views.Checkpoints, call.checkpoint, call.frontier)
 	if call.hasConfirmation && !c.confirmation.isAwaitingFirstStatus && c.log.isCosigning(call.confirmedSequence) {
-		c.reporter.hasRelayFailed = false
+		c.recordProviderConfirmation(now)
 		c.establishSession(now, call.origin)
 		c.confirmViews(now, call.checkpoint.TreeHead, call.Views.Checkpoints, call.minReadSize)
 	} else {

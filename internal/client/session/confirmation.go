@@ -284,6 +284,7 @@ func (c *Core) FinishConfirmationQuery(now time.Duration, query *ConfirmationQue
 		return
 	}
 	if query.isConfirmed && query.Log.ID == c.log.ID && c.log.isCosigning(query.confirmedSequence) {
+		c.recordProviderConfirmation(now)
 		c.confirmViews(now, query.View, nil, query.minReadSize)
 		return
 	}

@@ -103,6 +103,7 @@ type Core struct {
 
 	confirmation confirmationState
 	reporter     reporter
+	readPause    readPause
 	schedule     schedule
 	// calls wait for their outcome.
 	calls []*Call
@@ -143,12 +144,13 @@ func (c *Core) TakeEffects() (effects Effects) {
 	if c.effects != nil {
 		effects, c.effects = *c.effects, nil
 	}
-	effects.TickAt = min(c.getScheduleTime(), c.retryAt, c.getConfirmationTime())
+	effects.TickAt = min(c.getScheduleTime(), c.retryAt, c.getConfirmationTime(), c.getReadPauseTime())
 	return effects
 }
 
 // Tick starts the work that is due at now.
 func (c *Core) Tick(now time.Duration) {
+	c.wakePausedReads(now)
 	c.startDueQueries(now)
 	if now >= c.getScheduleTime() {
 		c.advanceSchedule(now)

@@ -22,6 +22,8 @@ type report struct {
 	isTrusted bool
 	// answered have returned an answer themselves, failed an error, and late neither in time.
 	answered, failed, late protocol.MemberSet
+	// dropped have failed with ReportResult.IsDropped.
+	dropped protocol.MemberSet
 	// round has the members that were asked since all last were.
 	round protocol.MemberSet
 	reportTally
@@ -109,6 +111,8 @@ type ReportRequest struct {
 type ReportResult struct {
 	// IsOverloaded is set by the driver if the member has refused the request with protocol.CodeOverloaded.
 	IsOverloaded bool
+	// IsDropped is set by the driver if the member has closed the connection without an answer, as a full one does.
+	IsDropped bool
 
 	reportTally
 }

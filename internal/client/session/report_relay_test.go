@@ -99,6 +99,6 @@ func TestLateMemberThatAnswersFirstGetsTheNextReport(t *testing.T) {
 	answer.Acknowledgments[0].Confirmation = h.confirmView(late.Message.View.TreeHead, 0, 1, 2)
 	h.finishReport(late, answer)
 	h.FinishReport(h.now, abandoned, session.ReportResult{})
-	h.readKey(session.PolicyRequire, "second")
+	h.readKey(session.PolicyWait, "second")
 	expectEqual(t, "member", h.takeReport().Member, late.Member)
 }

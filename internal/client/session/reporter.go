@@ -21,6 +21,9 @@ const (
 	// Once every member has failed, the delay between attempts is firstReportDelay. It doubles with each further round, at most maxReportDoublings times.
 	firstReportDelay   = 250 * time.Millisecond
 	maxReportDoublings = 4
+	// Under PolicyRequire, an attempt waits for one to three overloadDelay once f+1 members are late or have dropped the connection.
+	// An honest one is then overloaded, and further dials would prolong that.
+	overloadDelay = time.Second
 	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
 	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
 	// readPauseDelay is the time without an acknowledged report, or of a call without a confirmation, after which reads under PolicyRequire pause.
@@ -36,7 +39,8 @@ type reportAttempt struct {
 	member       int
 	reports      []*report
 	pendingCount int
-	lateAt       time.Duration
+	// An answer after slowAt pauses the reads.
+	slowAt, lateAt time.Duration
 	// isBusy says that the member is overloaded, or that its peers are and lack the view.
 	isBusy bool
 	// isRelayed says that the requests are ViolationQueries, and that member has no meaning.
@@ -199,7 +203,8 @@ func (c *Core) startAttempt(now time.Duration) {
 		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: first.message.View.TreeHead})
 	}
 	timeout := getReportTimeout(!slices.ContainsFunc(attempt.reports, func(sent *report) bool { return !sent.isRequired }))
-	attempt.lateAt, r.attempt = now+timeout+time.Duration(receiptCount)*receiptUploadTime, attempt
+	uploadedAt := now + time.Duration(receiptCount)*receiptUploadTime
+	attempt.slowAt, attempt.lateAt, r.attempt = uploadedAt+readPauseDelay, uploadedAt+timeout, attempt
 	for _, sent := range attempt.reports {
 		attempt.lateAt = min(attempt.lateAt, max(sent.getDeadline(1<<attempt.member), now+minAttemptTime))
 	}
@@ -222,6 +227,10 @@ func (c *Core) endAttempt(now time.Duration) {
 		return
 	}
 	r.member, r.failureCount = r.member+1, r.failureCount+1
+	if first := attempt.reports[0]; first.isRequired && first.signed == 0 && first.hasHonestMember(first.late|first.dropped) && !c.isClosed {
+		r.repeatAt = now + overloadDelay + c.drawDuration(2*overloadDelay)
+		return
+	}
 	if slices.ContainsFunc(r.reports, func(open *report) bool { return open.isOpen() && open.isAwaited && !open.isDecided() }) {
 		return
 	}
@@ -262,6 +271,9 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	} else {
 		sent.failed |= 1 << request.Member
 	}
+	if result.IsDropped {
+		sent.dropped |= 1 << request.Member
+	}
 	if sent.hasHonestMember(result.signed) {
 		r.waitingSince, c.getEffects().MayResumeReads = now, true
 	}
@@ -270,8 +282,13 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	}
 	request.attempt.isBusy = request.attempt.isBusy || result.IsOverloaded || (result.signed != result.matched && !result.hasEvidence && !sent.isDelivered())
 	c.markReported(sent)
-	if wasOpen && !sent.isOpen() && result.signed != 0 && r.attempt != request.attempt { // A late member has its connection, and the next one may not.
-		r.member = len(sent.cosigners.Group) + request.Member
+	if wasOpen && !sent.isOpen() && result.signed != 0 {
+		if r.attempt != request.attempt { // A late member has its connection, and the next one may not.
+			r.member = len(sent.cosigners.Group) + request.Member
+		}
+		if sent.isRequired && now > request.attempt.slowAt {
+			c.recordSlowReport(now, sent, now-request.attempt.slowAt)
+		}
 	}
 	if request.attempt.pendingCount--; r.attempt == request.attempt && r.attempt.pendingCount == 0 {
 		c.endAttempt(now)

@@ -75,6 +75,12 @@ func isHungUp(socket net.Conn) bool {
 	return isPolled && getTCPInfo(polled.Control).State != unix.BPF_TCP_ESTABLISHED
 }
 
+// hasHangUpEvent is isHungUp without a system call, as far as the poller has seen.
+func hasHangUpEvent(socket net.Conn) bool {
+	polled, isPolled := socket.(*polledConn)
+	return isPolled && polled.hungUp.Load()
+}
+
 // getTCPInfo returns the zero value for a closed socket.
 func getTCPInfo(controlSocket func(func(descriptor uintptr)) error) (info unix.TCPInfo) {
 	_ = controlSocket(func(descriptor uintptr) {

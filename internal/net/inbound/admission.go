@@ -21,6 +21,8 @@ const (
 	moderateCallCount = 64
 	// evictionSampleSize is the number of connections among which the least recently active one is evicted.
 	evictionSampleSize = 32
+	// queuedIdleTime leaves a new connection the time for its first call.
+	queuedIdleTime = time.Second
 )
 
 var (
@@ -83,13 +85,13 @@ func (s *Server) admitConn() bool {
 	}
 	s.overloadCount.Add(1)
 	var victim *serverConn
-	sampleCount := 0
+	sampleCount, victimRank, now := 0, time.Duration(0), time.Since(clockOrigin)
 	for conn := range s.conns { // starts at a random element
 		if conn.isRegistered.Load() || !conn.peer.IsZero() {
 			continue
 		}
-		if victim == nil || conn.getEvictionRank() < victim.getEvictionRank() {
-			victim = conn
+		if rank := conn.getEvictionRank(now); victim == nil || rank < victimRank {
+			victim, victimRank = conn, rank
 		}
 		if sampleCount++; sampleCount == evictionSampleSize {
 			break
@@ -105,8 +107,16 @@ func (s *Server) admitConn() bool {
 func (c *serverConn) markActive() { c.lastActive.Store(int64(time.Since(clockOrigin))) }
 
 // getEvictionRank orders connections by their last activity. One with an unanswered call counts as more recent.
-func (c *serverConn) getEvictionRank() int64 {
-	return c.lastActive.Load() + min(c.callCount.Load(), 1)*int64(c.server.options.IOTimeout)
+// A queued handshake counts as idle for queuedIdleTime at first, and as more recent the nearer its turn is.
+func (c *serverConn) getEvictionRank(now time.Duration) time.Duration {
+	lastActive := time.Duration(c.lastActive.Load())
+	switch {
+	case !c.isQueued.Load():
+		return lastActive + time.Duration(min(c.callCount.Load(), 1))*c.server.options.IOTimeout
+	case hasHangUpEvent(c.socket):
+		return 0
+	}
+	return now - queuedIdleTime + (now-lastActive)/(handshakeQueueTimeout/queuedIdleTime)
 }
 
 // getLimit returns limit, with the reserve if the connection is a registered node's. Edges leave half of it to the others.

@@ -31,9 +31,11 @@ type serverConn struct {
 
 	isRegistered atomic.Bool
 	isEdge       atomic.Bool
-	callCount    atomic.Int64
-	lastActive   atomic.Int64 // in nanoseconds since clockOrigin
-	usage        admission.Usage
+	// isQueued says that the ClientHello waits for its key exchange.
+	isQueued   atomic.Bool
+	callCount  atomic.Int64
+	lastActive atomic.Int64 // in nanoseconds since clockOrigin
+	usage      admission.Usage
 
 	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests.
 	unsentBytes atomic.Int64

@@ -11,7 +11,7 @@
 //   - Handshakes above that delay: Each first waits for 6 times the delay, up to 1 s. On Linux, a connection that its client has closed
 //     gets no key exchange.
 //   - Open connections: max_connections, 65,536 by default, lowered to leave 2,048 descriptors of the process, or half of a limit below
-//     4,096. A further one evicts the least recently active of 32.
+//     4,096. A further one evicts the least recently active of 32. A queued handshake counts as idle for 1 s, and for less as it waits.
 //   - TLS key exchanges: One for every two cores. Others wait for up to 8 s; source addresses take turns, and each one's oldest goes first.
 //     While a turn takes over 6 s, new connections are closed unread. Addresses from which a registered node has connected are exempt,
 //     and go first.

@@ -26,6 +26,7 @@ var firstRecordPool = sync.Pool{New: func() any { return new([maxFirstRecordByte
 // ClientHello until the next I/O, so that a slow or silent client holds none.
 type handshakeConn struct {
 	net.Conn
+	owner *serverConn
 	ctx   context.Context
 	queue *handshakeQueue
 	// wait precedes the queue, unless a registered node has connected from this address.
@@ -46,14 +47,15 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.readFirstRecord(buffer[:]); err != nil {
 		return err
 	}
-	if c.wait > 0 && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
+	if c.owner.isQueued.Store(true); c.wait > 0 && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
 		_ = wait.Sleep(c.ctx, c.wait) // The end of c.ctx closes the socket.
 	}
 	// A refusal before this point costs no parsing, no stack and no alert.
 	if err := c.acquireSlot(c.ctx); err != nil {
 		return err
 	}
-	if isHungUp(c.Conn) {
+	c.owner.markActive()
+	if c.owner.isQueued.Store(false); isHungUp(c.Conn) {
 		return io.EOF
 	}
 	if err := secured.Handshake(); err != nil { //nolint:noctx // The end of c.ctx closes the socket.

@@ -32,6 +32,8 @@ func newPublicListener(listener *net.TCPListener, _ bool) (deadlineListener, err
 
 func isHungUp(net.Conn) bool { return false }
 
+func hasHangUpEvent(net.Conn) bool { return false }
+
 func (*serverConn) markStarted() {}
 
 func (*serverConn) markStream() {}

@@ -57,7 +57,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 		return "", nil
 	}
 	socket := c.Conn
-	admitted := &handshakeConn{Conn: socket, ctx: c.ctx, queue: server.handshakes, wait: server.limiter.GetHandshakeWait(time.Since(clockOrigin))}
+	admitted := &handshakeConn{Conn: socket, owner: c, ctx: c.ctx, queue: server.handshakes, wait: server.limiter.GetHandshakeWait(time.Since(clockOrigin))}
 	gathering := &framing.GatheringConn{Conn: admitted}
 	secured := tls.Server(gathering, server.tlsConfig)
 	if err := admitted.runHandshake(secured, server.options.IOTimeout); errors.Is(err, errHandshakeBacklog) {

@@ -1,0 +1,76 @@
+package session_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// readThroughMember makes a read that a member confirms after delay.
+func (h *harness) readThroughMember(delay time.Duration) {
+	h.t.Helper()
+	call := h.readKey(session.PolicyRequire, "key")
+	request := h.takeReport()
+	h.advanceClock(delay)
+	answer := buildAnswer(request, protocol.ViewMatched)
+	answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2)
+	h.finishReport(request, answer)
+	expectEqual(h.t, "outcome", describeOutcome(call), "confirmed")
+}
+
+func (h *harness) startRequiredRead() error {
+	_, err := h.StartCall(h.now, session.PolicyRequire, false)
+	return err
+}
+
+func (h *harness) confirmProbe() {
+	h.t.Helper()
+	query := takeFirst(h.t, &h.collectRequests().ConfirmationQueries)
+	query.VerifyResponse(h.confirmView(query.View, 0, 1, 2))
+	h.FinishConfirmationQuery(h.now, query)
+}
+
+func TestSlowReportPausesReadsForABoundedTime(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readThroughMember(900 * time.Millisecond)
+	h.readThroughMember(2 * time.Second)
+	h.advanceClock(5 * time.Second)
+	expectError(t, h.startRequiredRead(), session.ErrReadsPaused)
+	_, err := h.StartCall(h.now, session.PolicyRequire, true)
+	expectError(t, err, nil)
+	h.now = h.collectRequests().TickAt
+	h.Tick(h.now)
+	expectEqual(t, "MayResumeReads", h.TakeEffects().MayResumeReads, true)
+	h.advanceClock(7 * time.Second)
+	expectError(t, h.startRequiredRead(), nil)
+}
+
+func TestProviderEndsOnlyTheFirstOfTwoPauses(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readThroughMember(2700 * time.Millisecond)
+	expectError(t, h.startRequiredRead(), session.ErrReadsPaused)
+	h.confirmProbe()
+	expectEqual(t, "MayResumeReads", h.TakeEffects().MayResumeReads, true)
+	h.readThroughMember(2700 * time.Millisecond)
+	expectError(t, h.startRequiredRead(), session.ErrReadsPaused)
+	expectEqual(t, "probes", len(h.collectRequests().ConfirmationQueries), 0)
+}
+
+func TestRequiredReportBacksOffOnceAnHonestMemberDropsIt(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyRequire, "key")
+	requestCount := 0
+	for ; h.now < 4*time.Second; h.advanceClock(10 * time.Millisecond) {
+		for ; len(h.collectRequests().Reports) > 0; requestCount++ {
+			h.FinishReport(h.now, h.takeReport(), session.ReportResult{IsDropped: true})
+		}
+		if h.now == 0 {
+			expectEqual(t, "requests at once", requestCount, 2)
+		}
+	}
+	if requestCount < 3 || requestCount > 5 {
+		t.Errorf("%d requests in 4 s; expected 3 to 5", requestCount)
+	}
+}
