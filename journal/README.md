@@ -16,6 +16,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [The age of a status, and checks that fail](status-age.md)
 - [Reports of unconfirmed views](reports.md)
 - Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
+- Bug: [A held violation query delayed the report of another view](bug-report-behind-a-violation-query.md)
 - [A provider that withholds its checkpoints](withheld-checkpoints.md)
 - Bug: [Concurrent reads on a slow link stopped a client](bug-accumulating-views.md)
 - Bug: [An aggregator never deleted the data of earlier logs](bug-aggregator-keeps-old-generations.md)
@@ -491,6 +492,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [After a migration, a replaced value was called unchanged](bug-unchanged-after-migration.md)
 - Bug: [If a successor's servers never started, its aggregators provided nothing](bug-unstarted-successor.md)
 - Bug: [A migration could lose a confirmed write after disk losses](bug-wiped-members-give-last-heads.md)
+- Bug: [An outage during a migration leaves an unconfirmed checkpoint `unverified`](bug-unconfirmed-checkpoint-of-a-frozen-log.md)
 - Bug: [A log that was retired while empty stayed `unverified`](bug-log-retired-while-empty.md)
 - Bug: [A deletion that a migration had applied was forced again](bug-forced-deletion-repeats-after-migration.md)
 - Bug: [One aggregator could stall a migration after the retirement](bug-invented-head-stalled-a-migration.md)

@@ -56,7 +56,9 @@ func (c *Core) getLateTime() time.Duration {
 	attempt := c.reporter.attempt
 	lateAt := attempt.lateAt
 	for _, view := range c.confirmation.views {
-		if dueAt := view.getDueTime(); dueAt != Never {
+		if dueAt := view.getDueTime(); dueAt != Never && attempt.isRelayed { // The provider alone can hold it, so it adds nothing to any view's delay.
+			lateAt = min(lateAt, view.receivedAt+c.config.Limits.ReportDelay+c.config.Limits.MaxJitter)
+		} else if dueAt != Never {
 			lateAt = min(lateAt, dueAt+getReportTimeout(view.isRequired)/time.Duration(attempt.reports[0].getFaultCount()))
 		}
 	}

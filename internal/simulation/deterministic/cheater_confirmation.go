@@ -46,7 +46,9 @@ func (s *cheater) confirm(sender *process, view protocol.TreeHead, respond func(
 	w := s.world
 	if s.withholdsConfirmation(sender) {
 		w.countEvent("confirmation withheld " + string(w.plan.withholding))
-		w.scheduleOn(s.process, drawElement[uint64](w.random, 1, 2000), func() { respond(nil) })
+		if c, isClient := sender.node.(*client); !isClient || c.noticeTactic != noticesHeld {
+			w.scheduleOn(s.process, drawElement[uint64](w.random, 1, 2000), func() { respond(nil) })
+		}
 		return
 	}
 	w.scheduleOn(s.process, 2*stepMillis, func() {

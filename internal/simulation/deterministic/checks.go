@@ -16,7 +16,7 @@ func (o *observer) checkRecord(block *observedBlock, record *protocol.Record) {
 	switch {
 	case record.Log != w.identity.ID:
 	case record.Conviction != nil:
-		if len(w.branches) == 1 && w.main.invalidIndex == 0 {
+		if w.hasOneValidLog() {
 			w.failf(NoFalseConviction, "a server with one valid log is convicted by %s evidence", record.Conviction.Evidence.Kind())
 		}
 	case record.Progress != nil:

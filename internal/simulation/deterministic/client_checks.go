@@ -29,6 +29,9 @@ type clientRecord struct {
 	hasFinishedDelivery bool
 	// hasStaleRead says that the client has accepted a read from branch.
 	hasStaleRead bool
+	// noticeTactic is empty unless a schedule runs the client. Only such a client has sentReports.
+	noticeTactic noticeTactic
+	sentReports  []*session.ReportRequest
 	sessionRecord
 }
 
@@ -70,8 +73,8 @@ func (c *client) recordResponse(o *operation) {
 func (c *client) checkOperation(o *operation) {
 	w, call := c.world, o.call
 	if o.endMillis = w.nowMillis; call.Err != nil {
-		if errors.Is(call.Err, clienterror.ErrViolation) && w.plan.isProviderHonest() {
-			w.failf(NoFalseConviction, "%s fails closed on an honest provider: %v", c.name, call.Err)
+		if errors.Is(call.Err, clienterror.ErrViolation) && (w.plan.isProviderHonest() || w.hasOneValidLog()) {
+			w.failf(NoFalseConviction, "%s fails closed on a provider with one valid log: %v", c.name, call.Err)
 		}
 		return
 	}

@@ -47,7 +47,9 @@ func (c *client) sendReport(request *session.ReportRequest) {
 		}
 	}
 	w.countEvent("report")
-	c.recordReport()
+	if c.recordReport(); c.noticeTactic != "" {
+		c.sentReports = append(c.sentReports, request)
+	}
 	w.scheduleOn(c.process, reportTimeoutMillis, func() { finish(session.ReportResult{}) })
 	if w.plan.losesReports || !c.canReach(request.Member) {
 		return

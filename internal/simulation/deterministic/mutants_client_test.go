@@ -58,6 +58,5 @@ var reportMutants = map[string]mutant{
 	"C3_no_report":            {Timeliness, []patch{{sessionPath + "confirmation.go", "return v.step <= stepProvider ||", "return (v.step <= stepProvider && v.isAwaited) ||"}}},
 	"C3_no_receipts":          {Timeliness, []patch{{sessionPath + "reporter.go", "if offered.view != view ||", "if true ||"}}},
 	"C3_one_member_suffices":  {Timeliness, []patch{{sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.signed != 0 ||"}}},
-	"C3_one_notice_suffices":  {Timeliness, []patch{{"protocol/violation.go", "if !g.IsQuorum(members) {", "if members == 0 {"}, {sessionPath + "report.go", "r.isUnneeded() || r.cosigners.IsQuorum(r.signed) ||", "r.isUnneeded() || r.hasEvidence || r.cosigners.IsQuorum(r.signed) ||"}}},
 	"C3_forwarder_is_trusted": {Timeliness, []patch{{sessionPath + "report.go", "&acknowledgment) != nil {", "&acknowledgment) != nil && false {"}}},
 }

@@ -127,16 +127,7 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	if random.IntN(5) == 0 {
 		p.replacedCount, p.replacementSlot = drawElement(random, 1, 2, groupSize), random.Uint64N(p.faultSlots-epochBlocks)
 	}
-	isLedgerOnly := random.IntN(6) == 0
-	for _, kind := range faultKinds {
-		if random.IntN(2) == 0 && (!isLedgerOnly || kind.isLedgerOnly()) {
-			p.faultKinds = append(p.faultKinds, kind)
-		}
-	}
-	if p.replacedCount > 0 && random.IntN(2) == 0 {
-		// A replacement is at risk in a long partition, which other faults cut short.
-		p.finality, p.faultKinds, p.faultRate = protocol.FinalityQuorum, []faultKind{faultPartition}, 0.25
-	}
+	p.drawFaultKinds(random)
 	if random.IntN(6) == 0 {
 		p.hideOneVictim(random)
 	}
@@ -168,6 +159,10 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.applyAuditSchedule(&auditSchedules[random.IntN(len(auditSchedules))], random)
 	case WorkloadProposals:
 		p.drawProposalSchedule(random)
+	case WorkloadNotices:
+		p.applyNoticeSchedule(seed, random)
+	case WorkloadRetirement:
+		p.applyRetirementSchedule(seed)
 	case WorkloadConfirmation:
 		p.selectConfirmationTactics(random)
 	case WorkloadAdversary:
@@ -176,6 +171,19 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.applyDirectedSeed(seed, random)
 	}
 	return p
+}
+
+func (p *plan) drawFaultKinds(random *rand.Rand) {
+	isLedgerOnly := random.IntN(6) == 0
+	for _, kind := range faultKinds {
+		if random.IntN(2) == 0 && (!isLedgerOnly || kind.isLedgerOnly()) {
+			p.faultKinds = append(p.faultKinds, kind)
+		}
+	}
+	if p.replacedCount > 0 && random.IntN(2) == 0 {
+		// A replacement is at risk in a long partition, which other faults cut short.
+		p.finality, p.faultKinds, p.faultRate = protocol.FinalityQuorum, []faultKind{faultPartition}, 0.25
+	}
 }
 
 func (p *plan) applyDirectedSeed(seed uint64, random *rand.Rand) {

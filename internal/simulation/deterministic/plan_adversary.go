@@ -38,6 +38,10 @@ const (
 	WorkloadClocks Workload = "clocks"
 	// WorkloadArchive moves audited hashes to buckets, and has a faulty aggregator that replays old messages.
 	WorkloadArchive Workload = "archive"
+	// WorkloadNotices has the schedules for the rules of violation notices.
+	WorkloadNotices Workload = "notices"
+	// WorkloadRetirement retires the log of an honest provider with signs_unconfirmed.
+	WorkloadRetirement Workload = "retirement"
 )
 
 // selectWorkload gives WorkloadAudit, whose runs vary least, one seed in 11, and WorkloadHandover another.

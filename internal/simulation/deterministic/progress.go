@@ -65,7 +65,7 @@ func (w *world) findMissingProgress() string {
 		return fmt.Sprintf("epoch %d has no final verdict", len(verdicts))
 	case w.findMissingHandover() != "":
 		return w.findMissingHandover()
-	case isHonest && verdicts[len(verdicts)-1].Outcome != protocol.Consistent:
+	case isHonest && !w.hasExpectedOutcome(verdicts[len(verdicts)-1]):
 		return "the honest server is not consistent"
 	case w.needsFinalConfirmation():
 		return "no read from the honest server is confirmed"

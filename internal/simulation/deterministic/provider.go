@@ -62,6 +62,8 @@ func (h *history) findBranch(head protocol.TreeHead) *branch {
 	return nil
 }
 
+func (h *history) hasOneValidLog() bool { return len(h.branches) == 1 && h.main.invalidIndex == 0 }
+
 // isValidPrefix reports whether head is a valid log of which prefix is a prefix.
 func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 	b := h.findBranch(head)

@@ -17,6 +17,8 @@ type retirement struct {
 	// postingSlot is the first in which the retirement is posted.
 	postingSlot  uint64
 	isCollecting bool
+	// couldCommit says that a leader of the honest provider has seen the retirement while the log still took commitments.
+	couldCommit bool
 	// successor is nil until its registration is final.
 	successor *successor
 }

@@ -106,6 +106,9 @@ func (r *serverReplica) tick() {
 	r.savedHead = update.Final.Progress.Saved
 	r.cosigning.SetLedger(update.Tip, update.Final)
 	if checkpoint := r.cosigning.GetStatus().Checkpoint; r.sequencing.SetLedger(update.Tip) && checkpoint.Size > 0 {
+		if r.world.retirement != nil && update.Tip.Retired && !isFrozen(update.Tip) {
+			r.world.retirement.couldCommit = true
+		}
 		tip := sequencing.Tip{State: update.Tip, Height: update.TipHeight}
 		transactions, _ := r.committer.Reconcile(tip, update.FinalHeight, checkpoint, r.coreLog.ReadNode) // The next update repeats it.
 		r.world.submitTransactions(r.process, transactions)

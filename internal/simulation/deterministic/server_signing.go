@@ -31,12 +31,13 @@ func (r *serverReplica) holdTick(tick sequencing.AgreedTick[[]*serverRequest]) {
 }
 
 // checkConfirmation requires that 2f+1 members of one configuration have cosigned a checkpoint, which may be zero, before an honest server signs it.
+// With signs_unconfirmed, it requires that only of a server which has seen no ledger yet, or the log's retirement.
 func (r *serverReplica) checkConfirmation(checkpoint protocol.Checkpoint) {
 	w := r.world
 	if checkpoint.Size <= w.main.checkpoint.Size {
 		return
 	}
-	if w.main.checkpoint = checkpoint; w.plan.signsUnconfirmed {
+	if w.main.checkpoint = checkpoint; w.plan.signsUnconfirmed && r.follower.tip != nil && !r.follower.tip.getLog().Retired {
 		return
 	}
 	requiredCount, membersBySequence := aggregatorQuorum, map[uint64][]uint64{}

@@ -14,12 +14,17 @@ const noticeTimeoutMillis = 400
 // queryViolation makes one request. Any provider may hold it, and otherwise returns the notices that it has, repeated to the size of a quorum.
 func (c *client) queryViolation(query *session.ViolationQuery) {
 	w := c.world
+	if c.noticeTactic == noticesHeld { // The core must not rely on the driver's timeout, which excludes the wait for a status.
+		return
+	}
 	collection[[]protocol.ViolationNotice]{
 		nodeCount: 1, firstCount: 1, timeoutMillis: uint64(session.RelayTimeout.Milliseconds()), isComplete: hasCount[[]protocol.ViolationNotice](1),
 		ask: func(_ int, receive func([]protocol.ViolationNotice)) {
-			if relay := drawElement(w.random, w.endpoints...).getProcess(); !w.drawChance(0.3) {
-				callAndHold(w, c.process, relay, func(respond func([]protocol.ViolationNotice)) { w.collectNotices(relay, query, respond) }, receive)
+			relay := drawElement(w.random, w.endpoints...).getProcess()
+			if c.noticeTactic == "" && w.drawChance(0.3) {
+				return
 			}
+			callAndHold(w, c.process, relay, func(respond func([]protocol.ViolationNotice)) { c.relayNotices(relay, *query, respond) }, receive)
 		},
 	}.run(w, c.process, func(answers [][]protocol.ViolationNotice) {
 		if len(answers) > 0 {
@@ -31,6 +36,19 @@ func (c *client) queryViolation(query *session.ViolationQuery) {
 		}
 		c.update(func() { c.core.FinishViolationQuery(w.getNow(), query) })
 	})
+}
+
+// relayNotices applies the client's noticeTactic. Any such tactic first waits for the members' replay.
+func (c *client) relayNotices(relay *process, query session.ViolationQuery, respond func([]protocol.ViolationNotice)) {
+	w := c.world
+	if c.noticeTactic == "" {
+		w.collectNotices(relay, &query, respond)
+		return
+	}
+	if c.noticeTactic == noticesSubstituted {
+		query.View = w.main.checkpoint
+	}
+	w.scheduleOn(relay, stepMillis, func() { w.collectNotices(relay, &query, respond) })
 }
 
 func (w *world) collectNotices(relay *process, query *session.ViolationQuery, respond func([]protocol.ViolationNotice)) {

@@ -1,0 +1,42 @@
+package deterministic
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+)
+
+// runRetirementSchedule returns an error if the schedule at index leaves the log unverified.
+func runRetirementSchedule(t *testing.T, index uint64, eventName string) error {
+	t.Helper()
+	result := Run(index, Options{Workload: WorkloadRetirement})
+	if result.Violation != nil || result.EventCounts[eventName] != 1 {
+		t.Fatalf("seed %d has the violation %v and the events %v; expected no violation and one %q", index, result.Violation, result.EventCounts, eventName)
+	}
+	if count := result.EventCounts["verdict unverified"]; count > 0 {
+		return fmt.Errorf("the honest provider has %d unverified epochs; expected none", count)
+	}
+	return nil
+}
+
+func TestUnconfirmedCheckpointIsCoveredAfterAnOutageUntilTheFreeze(t *testing.T) {
+	t.Parallel()
+	testutil.ExpectFailure(t, runRetirementSchedule(t, 0, uncommittableEvent))
+}
+
+func TestUnconfirmedCheckpointIsCommittedBeforeTheFreeze(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runRetirementSchedule(t, 1, "attested checkpoint after the last heads"))
+}
+
+func TestRestartedServersSignNothingForAFrozenLog(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runRetirementSchedule(t, 2, "restart of a frozen log's servers"))
+}
+
+// retirementMutants each let a server sign a checkpoint that no commitment can cover.
+var retirementMutants = map[string]mutant{
+	"signs_unconfirmed_for_a_retired_log":  {Rule, []patch{{"internal/server/cosigning/signing.go", "!tip.Retired", "true"}}},
+	"signs_unconfirmed_without_the_ledger": {Rule, []patch{{"internal/server/cosigning/signing.go", "c.early.isConfigured = isEnabled", "c.early.isConfigured, c.early.isLogActive = isEnabled, true"}}},
+}
