@@ -7,6 +7,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // timedBoundary is a boundary and the time at which it arrived.
@@ -39,32 +40,37 @@ func (c *Client) queryBoundary(log *auditedLog, query *session.BoundaryQuery) {
 	c.updateSession(func(now time.Duration) { c.session.FinishBoundaryQuery(now, query, boundary) })
 }
 
-// fetchBoundaries returns the answers of 2f+1 aggregators, through the provider or else from themselves.
-func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, affinity *routing.Affinity) (answers []protocol.EpochResponse, err error) {
-	cosigners, nonce := query.Log.GetCosigners(), protocol.GenerateHash()
-	var relayed protocol.RelayedBoundaries
-	err = l.callRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), affinity, protocol.RouteRelayBoundary, nonce[:], &relayed)
-	isRelayed := err == nil && len(relayed.Boundaries) > 0 &&
-		l.resolveConfiguration(l.network.ctx, affinity, query.Log, relayed.Boundaries[0].Boundary.ConfigurationSequence).AcceptsBoundaries(nonce, &relayed)
-	if !isRelayed {
-		relayed = protocol.RelayedBoundaries{}
-		err = l.network.callAggregatorRelay(l.network.ctx, min(session.RelayTimeout, query.Timeout), cosigners.Group, affinity.Seed, protocol.RouteRelayBoundary, nonce[:], &relayed)
-		isRelayed = err == nil && query.Log.AcceptsBoundaries(nonce, &relayed)
-	}
-	if isRelayed {
-		for _, signed := range relayed.Boundaries {
-			answers = append(answers, signed.Boundary)
-		}
-		return answers, nil
-	}
-	members, err := l.network.getNodes(cosigners.Group)
+// fetchBoundaries returns the answers of 2f+1 aggregators, through a relay or else from themselves.
+func (l *auditedLog) fetchBoundaries(query *session.BoundaryQuery, affinity *routing.Affinity) ([]protocol.EpochResponse, error) {
+	nonce, config := protocol.GenerateHash(), l.newRelayConfig(l.network.ctx, min(session.RelayTimeout, query.Timeout), query.Timeout)
+	return relayedCall[[]protocol.EpochResponse]{
+		log: l, affinity: affinity, schedule: query.NewRelaySchedule(config), route: protocol.RouteRelayBoundary, request: nonce[:],
+		verifyResponse: func(ctx context.Context, encoded []byte) (answers []protocol.EpochResponse, isValid bool) {
+			var relayed protocol.RelayedBoundaries
+			if wire.Decode(encoded, &relayed) != nil || len(relayed.Boundaries) == 0 {
+				return nil, false
+			}
+			for _, signed := range relayed.Boundaries {
+				answers = append(answers, signed.Boundary)
+			}
+			return answers, l.resolveConfiguration(ctx, affinity, query.Log, answers[0].ConfigurationSequence).AcceptsBoundaries(nonce, &relayed)
+		},
+		askMembers: func(ctx context.Context) ([]protocol.EpochResponse, error) {
+			return l.collectBoundaries(ctx, query, affinity.Seed)
+		},
+	}.run(l.network.ctx)
+}
+
+func (l *auditedLog) collectBoundaries(ctx context.Context, query *session.BoundaryQuery, seed uint32) ([]protocol.EpochResponse, error) {
+	group := query.Log.GetCosigners().Group
+	members, err := l.network.listMembers(group, seed)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(l.network.ctx, l.network.roundTrip.ExtendTimeout(query.Timeout))
+	ctx, cancel := context.WithTimeout(ctx, l.network.roundTrip.ExtendTimeout(query.Timeout))
 	defer cancel()
 	return routing.Call[protocol.EpochResponse]{
-		Nodes: routing.OrderNodes(members, affinity.Seed), NeededCount: cosigners.Group.Quorum(), RoundTrip: &l.network.roundTrip,
+		Nodes: members, NeededCount: group.Quorum(), RoundTrip: &l.network.roundTrip,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (response protocol.EpochResponse, err error) {
 			err = aggregator.CallWire(ctx, protocol.RouteEpoch, nil, &response)
 			return response, err

@@ -179,7 +179,7 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 		return editResponse(protocol.RouteRelayAttest, edit)
 	}
 	for name, intercept := range map[string]interceptor{
-		"stalled":   onRoute(protocol.RouteRelayAttest, stallCall),
+		"refused":   onRoute(protocol.RouteRelayAttest, failWith(protocol.CodeNotFound)),
 		"no quorum": edit(func(r *protocol.RelayedAcknowledgments) { r.Acknowledgments = r.Acknowledgments[:2] }),
 		"repeated":  edit(func(r *protocol.RelayedAcknowledgments) { copy(r.Acknowledgments[2:], r.Acknowledgments) }),
 		"forged": edit(func(r *protocol.RelayedAcknowledgments) {
@@ -188,8 +188,8 @@ func TestClientGoesToTheAggregatorsIfTheRelayFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)
-			f.change(func() { f.relays, f.relaysStatus = true, true }) // The client then has no connection to an aggregator that could relay.
-			f.intercept(intercept, f.servers...)
+			f.change(func() { f.relays, f.relaysStatus = true, true })
+			f.intercept(intercept, slices.Concat(f.servers, f.aggregators)...)
 			c := f.newClient(client.Options{})
 			f.get(c, "key")
 			expectEqual(t, "covered", f.attest(c).Covered, true)

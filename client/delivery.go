@@ -135,22 +135,47 @@ func (d *delivery) isOutdated() bool {
 
 // collectAcknowledgments returns nil if 2f+1 aggregators cover the attestation.
 func (d *delivery) collectAcknowledgments(ctx context.Context) error {
-	ledger := d.log.network.genesis.Ledger
-	timeout := limitTimeout(ctx, min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4), 1.0/3)
-	relayCtx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, d.log.network.extendRelayTimeout(timeout), 1.0/2))
-	defer cancel()
+	ledger, initial := d.log.network.genesis.Ledger, *d.Delivery
+	relayTimeout := min(session.RelayTimeout, time.Duration(ledger.WindowBlocks)*ledger.BlockInterval()/4)
+	schedule := d.NewRelaySchedule(d.log.newRelayConfig(ctx, relayTimeout, quorumTimeout))
 	d.log.network.status.prefetch(&d.client.affinity)
+	covered, err := relayedCall[*session.Delivery]{
+		log: d.log, affinity: &d.client.affinity, schedule: schedule, route: protocol.RouteRelayAttest, request: d.encoded,
+		verifyResponse: func(ctx context.Context, encoded []byte) (*session.Delivery, bool) {
+			attempt := initial
+			d.receiveRelayed(ctx, &attempt, encoded)
+			return &attempt, attempt.IsCovered
+		},
+		askMembers: func(ctx context.Context) (*session.Delivery, error) { return d.Delivery, d.collectDirectly(ctx) },
+	}.run(ctx)
+	if err != nil {
+		d.ReceiveRelaySchedule(schedule)
+		return err
+	}
+	*d.Delivery = *covered
+	return nil
+}
+
+// receiveRelayed passes the answer of a relay to attempt, which is a copy of the Delivery.
+func (d *delivery) receiveRelayed(ctx context.Context, attempt *session.Delivery, encoded []byte) {
 	var relayed protocol.RelayedAcknowledgments
-	if d.log.callRelay(relayCtx, timeout, &d.client.affinity, protocol.RouteRelayAttest, d.encoded, &relayed) == nil {
-		for _, next := range relayed.Acknowledgments {
-			d.log.resolveConfiguration(relayCtx, &d.client.affinity, d.log.status.Load(), next.Acknowledgment.ConfigurationSequence)
-		}
-		d.receiveRelayed(ctx, &relayed)
+	if wire.Decode(encoded, &relayed) != nil {
+		return
 	}
-	if relayed := new(protocol.RelayedAcknowledgments); !d.IsCovered &&
-		d.log.network.callAggregatorRelay(ctx, timeout, d.GetGroup(), d.client.affinity.Seed, protocol.RouteRelayAttest, d.encoded, relayed) == nil {
-		d.receiveRelayed(ctx, relayed)
+	var sequence uint64
+	for _, next := range relayed.Acknowledgments {
+		sequence = max(sequence, next.Acknowledgment.ConfigurationSequence)
 	}
+	d.log.resolveConfiguration(ctx, &d.client.affinity, d.log.status.Load(), sequence)
+	if d.log.network.status.awaitRecent(ctx) == nil {
+		attempt.SetLog(d.log.status.Load())
+		attempt.ReceiveRelayed(&relayed)
+	}
+}
+
+// collectDirectly asks the members of each group that may audit the attestation.
+func (d *delivery) collectDirectly(ctx context.Context) error {
+	d.updateLog()
 	for !d.IsCovered {
 		acknowledgments, err := d.collectFromGroup(ctx)
 		if len(acknowledgments) > 0 {
@@ -166,7 +191,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		if d.isOutdated() {
 			d.updateLog()
 		} else if hasNextGroup := d.ReceiveAcknowledgments(acknowledgments); !hasNextGroup && !d.IsCovered {
-			if !d.IsMatched {
+			if !d.IsMatched && !errors.Is(ctx.Err(), context.Canceled) {
 				d.log.network.status.startAfterFailure()
 			}
 			return fmt.Errorf("%d of %d acknowledgments: %w", len(acknowledgments), d.GetGroup().Quorum(), err)
@@ -175,16 +200,9 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	return nil
 }
 
-func (d *delivery) receiveRelayed(ctx context.Context, relayed *protocol.RelayedAcknowledgments) {
-	if d.log.network.status.awaitRecent(ctx) == nil {
-		d.updateLog()
-		d.ReceiveRelayed(relayed)
-	}
-}
-
 func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, error) {
 	network, group := d.log.network, d.GetGroup()
-	members, err := network.getNodes(group)
+	members, err := network.listMembers(group, d.client.affinity.Seed)
 	if err != nil {
 		return nil, err
 	}
@@ -195,7 +213,7 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 	verifier := *d.Delivery    // an attempt may outlast this collection
 	var uploadResults sync.Map // for each aggregator's key, a channel that reports whether it has taken the receipts
 	acknowledgments, err := routing.Call[Acknowledgment]{
-		Nodes: routing.OrderNodes(members, d.client.affinity.Seed), NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
+		Nodes: members, NeededCount: group.Quorum(), RoundTrip: &network.roundTrip, ReplacesSlowNodes: true, MaxHedgeDelay: timeout / 3,
 		Attempt: func(ctx context.Context, aggregator *routing.Node) (Acknowledgment, error) {
 			acknowledgment, err := d.requestAcknowledgment(ctx, &verifier, aggregator)
 			if err != nil && verifier.IsGroupReplaced() {
@@ -300,7 +318,7 @@ func (d *delivery) postToLedger(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if d.IsMatched {
+	if d.IsRedundant() {
 		return ledger.SubmitWithFanout(ctx, d.NewTransaction(), 1)
 	}
 	return ledger.Submit(ctx, d.NewTransaction())

@@ -2,12 +2,13 @@ package client_test
 
 import (
 	"context"
-	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -25,9 +26,41 @@ func TestOneFailedRelayCallCausesNoDirectAttestation(t *testing.T) {
 	c := f.newClient(client.Options{})
 	f.get(c, "key")
 	f.attest(c)
-	var err error
-	if directCount := f.countCalls(protocol.RouteAttest, f.aggregators...); directCount > 0 {
-		err = fmt.Errorf("%d direct calls followed %d relay calls; expected 0", directCount, f.countCalls(protocol.RouteRelayAttest, f.servers...))
+	expectEqual(t, "calls to aggregators and validators", f.countAllCalls(slices.Concat(f.aggregators, f.validators)...), 0)
+}
+
+func TestSessionSharesOneMemberWhileItsProviderRelaysNothing(t *testing.T) {
+	for name, withhold := range map[string]interceptor{"refused": failWith(protocol.CodeUnavailable), "silent": stallCall} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.change(func() { f.relays, f.relaysStatus = true, true })
+			f.intercept(func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+				if strings.HasPrefix(route, "/v1/relay/") {
+					return withhold(ctx, route, answer)
+				}
+				return answer()
+			}, f.servers...)
+			c := f.newClient(client.Options{})
+			f.get(c, "key")
+			f.attest(c)
+			calledNodes := slices.DeleteFunc(slices.Concat(f.aggregators, f.validators), func(node *mockNode) bool { return f.countAllCalls(node) == 0 })
+			expectEqual(t, "called aggregators and validators", len(calledNodes), 1)
+		})
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+func TestConfirmedSessionCallsNoValidatorWhileTheAggregatorsLackAQuorum(t *testing.T) {
+	f := newFixture(t)
+	f.change(func() { f.relays, f.relaysStatus = true, true })
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	f.get(c, "key")
+	f.intercept(onRoute(protocol.RouteRelayAttest, failWith(protocol.CodeUnavailable)), f.nodes...)
+	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	ctx, cancel := context.WithTimeout(f.ctx, 3*time.Second)
+	defer cancel()
+	expectNotCovered(t, c.Close(ctx), true)
+	expectEqual(t, "calls to validators", f.countAllCalls(f.validators...), 0)
+	f.intercept(nil, f.nodes...)
+	expectEqual(t, "covered by the next run", f.attest(f.newClient(options)).Covered, true)
 }

@@ -30,7 +30,7 @@ func TestSessionEndPostsOneMatchedAttestation(t *testing.T) {
 	const sessionCount = 4
 	f := newFixture(t)
 	c := f.newClient(client.Options{Confirmation: client.ConfirmationWait, ManualAttestation: true})
-	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	f.intercept(onRoute(protocol.RouteAttest, failWith(protocol.CodeUnavailable)), f.aggregators[:2]...)
 	f.intercept(onRoute(protocol.RouteSubmit, func(context.Context, string, func() ([]byte, error)) ([]byte, error) { return nil, nil }), f.validators...)
 	canceledCtx, cancel := context.WithCancel(f.ctx)
 	cancel()

@@ -3,16 +3,15 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
-
-// maxAggregatorRelayMargin is low, because the provider can inflate the round trip.
-const maxAggregatorRelayMargin = 700 * time.Millisecond
 
 // extendRelayTimeout allows for a connection that is busy or closed. It adds at most
 // session.RelayTimeout, because the provider can inflate the round trip to make an attestation miss its window.
@@ -31,23 +30,34 @@ func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affin
 	return relayNode{l.nodeSet.Load().provider.Load().GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
 }
 
-// callAggregatorRelay is callRelay to the member of group that the client asks first about its views.
-// It needs an open connection: a new one to a slow member would cost more than the relay saves.
-func (n *Network) callAggregatorRelay(ctx context.Context, timeout time.Duration, group protocol.AggregatorGroup, seed uint32, route string, request []byte, response wire.Message) error {
+// listMembers returns group in the order in which a session asks it. Members that are connected or being dialed
+// come first, so that reports, status checks, boundary queries and attestations share one connection.
+func (n *Network) listMembers(group protocol.AggregatorGroup, seed uint32) ([]*routing.Node, error) {
 	members, err := n.getNodes(group)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	aggregator := routing.OrderNodes(members, seed)[0]
-	if !aggregator.HasConnection() {
-		return errors.ErrUnsupported
+	var connected, others []*routing.Node
+	for _, member := range routing.OrderNodes(members, seed) {
+		if member.HasConnection() {
+			connected = append(connected, member)
+		} else {
+			others = append(others, member)
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, limitTimeout(ctx, min(n.roundTrip.ExtendTimeout(timeout), timeout+maxAggregatorRelayMargin), 1.0/3))
-	defer cancel()
-	if err = (relayNode{aggregator}).callWire(ctx, route, request, response); ctx.Err() != nil {
-		aggregator.MarkSlow()
-	}
-	return err
+	return append(connected, others...), nil
+}
+
+// hasMemberConnection reports whether the first of listMembers for group 0 of l needs no further dial.
+func (l *auditedLog) hasMemberConnection() bool {
+	members, _ := l.network.getNodes(l.status.Load().GetCosigners().Group) // A closed Network has none.
+	return slices.ContainsFunc(members, func(member *routing.Node) bool { return member.HasConnection() })
+}
+
+// isRelayBusy reports whether a relay that has failed with err is reachable, and may answer a repeated request.
+func isRelayBusy(err error) bool {
+	return (protocol.HasCode(err, protocol.CodeOverloaded) || protocol.HasCode(err, protocol.CodeUnavailable)) &&
+		!transport.IsUnreachable(err) && !errors.Is(err, transport.ErrKeyMismatch)
 }
 
 // relayNode is a server whose calls leave its health alone, because a failure is usually that of the aggregators.

@@ -109,9 +109,10 @@ func TestValidatorsAreAskedOnlyAfterEnoughAggregatorsToIncludeAnHonestOne(t *tes
 	f := newFixture(t)
 	replayed := protocoltest.SignFreshStatus(f.genesis, f.getLogStatus(), protocol.NewStatusRequest(protocol.Hash{}))
 	f.change(func() { f.relaysStatus = true })
-	f.intercept(editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) { *response = *replayed }), slices.Concat(f.servers, f.aggregators)...)
+	f.intercept(editResponse(protocol.RouteRelayStatus, func(response *protocol.StatusResponse) { *response = *replayed }), f.nodes...)
 	expectEqual(t, "confirmed", f.get(f.newClient(client.Options{ManualAttestation: true}), "key").Confirmed, true)
 	expectEqual(t, "asked aggregators", f.countCalls(protocol.RouteRelayStatus, f.aggregators...), 2)
+	expectEqual(t, "validators asked to relay", f.countCalls(protocol.RouteRelayStatus, f.validators...), 1)
 	expectEqual(t, "enough validators were asked", f.countCalls(protocol.RouteLogStatus, f.validators...) >= f.genesis.GetValidatorQuorum(), true)
 }
 

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
-	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -59,13 +58,16 @@ func (c *Client) sendReport(request *session.ReportRequest, delivered <-chan str
 	_ = c.persist() // the next operation repeats a failed commit and reports it
 }
 
-// selectFirstMember returns the healthy member that a status check would ask too, so that both share a connection.
+// selectFirstMember returns the member that a status check and an attestation would ask too, so that all share a connection.
 func (c *Client) selectFirstMember(group protocol.AggregatorGroup) int {
-	members, err := c.network.getNodes(group)
+	members, err := c.network.listMembers(group, c.affinity.Seed)
 	if err != nil {
 		return 0
 	}
-	return slices.Index(members, routing.OrderNodes(members, c.affinity.Seed)[0])
+	return slices.IndexFunc(group, func(member protocol.Endpoint) bool {
+		node, _ := c.network.getNode(member) // It is nil once the Network is closed.
+		return node == members[0] || node == nil
+	})
 }
 
 type sharedReportKey struct {

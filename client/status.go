@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -35,6 +36,8 @@ type statusChecker struct {
 	// checkCtx ends with the running check. It is nil between checks.
 	checkCtx context.Context
 	endCheck context.CancelCauseFunc
+	// listMembers returns the same order of the aggregators throughout the running check.
+	listMembers func() ([]*routing.Node, error)
 }
 
 func newStatusChecker(n *Network) *statusChecker {
@@ -46,6 +49,7 @@ func newStatusChecker(n *Network) *statusChecker {
 			group := n.current.Load().status.Load().GetCosigners().Group
 			return len(group) - group.Quorum() + 1
 		},
+		IsMemberConnected: func() bool { return n.current.Load().hasMemberConnection() },
 	}
 	s.validity.Store(new(status.Validity))
 	s.affinity.Store(&routing.Affinity{Seed: rand.Uint32()})
@@ -81,6 +85,9 @@ func (s *statusChecker) runEvent(event func(now time.Time) *status.Check) (resul
 	effects := s.tracker.TakeEffects()
 	if s.checkCtx == nil && len(effects.Requests) > 0 {
 		s.checkCtx, s.endCheck = context.WithCancelCause(context.Background())
+		s.listMembers = sync.OnceValues(func() ([]*routing.Node, error) {
+			return s.network.listMembers(s.network.current.Load().status.Load().GetCosigners().Group, s.affinity.Load().Seed)
+		})
 	}
 	if result.check != nil && !result.check.IsFinished {
 		result.finished = s.checkCtx.Done()
@@ -99,9 +106,9 @@ func (s *statusChecker) runEvent(event func(now time.Time) *status.Check) (resul
 		s.timer = time.AfterFunc(effects.TickAfter, func() { s.update(s.tracker.Tick) })
 	}
 	for _, request := range effects.Requests {
-		checkCtx := s.checkCtx
+		checkCtx, listMembers := s.checkCtx, s.listMembers
 		go func() {
-			err := s.performRequest(checkCtx, &request)
+			err := s.performRequest(checkCtx, &request, listMembers)
 			s.update(func(now time.Time) { s.tracker.FinishRequest(now, request, err) })
 		}()
 	}
@@ -163,8 +170,8 @@ func (s *statusChecker) checkAfterFailure(ctx context.Context) { _ = s.startAfte
 // discardResult makes the next start check again.
 func (s *statusChecker) discardResult() { s.update(func(time.Time) { s.tracker.DiscardResult() }) }
 
-func (s *statusChecker) performRequest(checkCtx context.Context, request *status.Request) error {
-	n, affinity := s.network, s.affinity.Load()
+func (s *statusChecker) performRequest(checkCtx context.Context, request *status.Request, listMembers func() ([]*routing.Node, error)) error {
+	n := s.network
 	parent, supersede := context.WithCancelCause(n.ctx)
 	defer supersede(nil)
 	if request.Source != status.SourceProvider { // Its cancellation could close the connection that carries the calls.
@@ -172,22 +179,31 @@ func (s *statusChecker) performRequest(checkCtx context.Context, request *status
 	}
 	ctx, cancel := context.WithTimeout(parent, request.Timeout)
 	defer cancel()
-	if request.Source == status.SourceValidators {
+	var relays []*routing.Node
+	var err error
+	switch request.Source {
+	case status.SourceProvider:
+		relays = []*routing.Node{s.getProvider()}
+		s.askedProvider.Store(relays[0])
+	case status.SourceAggregator:
+		if relays, err = listMembers(); err == nil {
+			relays = relays[request.Member%len(relays):]
+		}
+	case status.SourceValidatorRelay:
+		relays, err = s.listValidators()
+	case status.SourceValidators:
 		return s.queryValidators(ctx)
 	}
-	relay := s.getProvider()
-	if request.Source == status.SourceProvider {
-		s.askedProvider.Store(relay)
-	} else {
-		members, err := n.getNodes(n.current.Load().status.Load().GetCosigners().Group)
-		if err != nil {
-			return err
-		}
-		// The client gives its views to the same member first, so both share a connection.
-		relay = routing.OrderNodes(members, affinity.Seed)[request.Member%len(members)]
+	if err != nil {
+		return err
 	}
 	var response protocol.StatusResponse
-	if err := (relayNode{relay}).callWire(ctx, protocol.RouteRelayStatus, wire.Encode(&request.Body), &response); err != nil {
+	switch err := (relayNode{relays[0]}).callWire(ctx, protocol.RouteRelayStatus, wire.Encode(&request.Body), &response); {
+	case isRelayBusy(err) || errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w: %w", status.ErrBusy, err)
+	case transport.IsUnreachable(err):
+		return fmt.Errorf("%w: %w", status.ErrUnreachable, err)
+	case err != nil:
 		return err
 	}
 	proven, err := request.VerifyResponse(n.genesis, n.ledgerID, &response, n.options.SignatureCache)
@@ -197,18 +213,23 @@ func (s *statusChecker) performRequest(checkCtx context.Context, request *status
 	return err
 }
 
+// listValidators changes its order with each epoch, so that a faulty or lagging validator does not stay the first.
+func (s *statusChecker) listValidators() ([]*routing.Node, error) {
+	n := s.network
+	validators, err := n.getNodes(n.genesis.Validators)
+	return routing.OrderNodes(validators, s.validatorSeed+uint32(time.Since(s.createdAt)/n.genesis.Ledger.EpochDuration())), err
+}
+
 // queryValidators adopts the latest status that any validator proves, but fails if too few answer, because those could all show an old one.
 func (s *statusChecker) queryValidators(ctx context.Context) error {
 	n := s.network
-	validators, err := n.getNodes(n.genesis.Validators)
+	validators, err := s.listValidators()
 	if err != nil {
 		return err
 	}
 	var refusingValidators sync.Map
-	// The order changes with each epoch, so that a faulty or lagging validator does not stay the first.
-	seed := s.validatorSeed + uint32(time.Since(s.createdAt)/n.genesis.Ledger.EpochDuration())
 	statuses, err := routing.Call[*protocol.LogStatus]{
-		Nodes: routing.OrderNodes(validators, seed), NeededCount: n.genesis.GetValidatorQuorum(), RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
+		Nodes: validators, NeededCount: n.genesis.GetValidatorQuorum(), RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
 		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
 			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {

@@ -15,6 +15,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/consensus"
 	"github.com/tallyrod/tallyrod/internal/platform/kvstore"
 	"github.com/tallyrod/tallyrod/internal/platform/node"
+	"github.com/tallyrod/tallyrod/internal/relay"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -105,7 +106,9 @@ func RunWrapped(ctx context.Context, config Config, newApplication NewApplicatio
 	}
 	v.inputs = wrapCore(shell, v.core, v.runStep)
 
+	runRelay := relay.NewStatusRelay(shell.PublicServer, relay.Options{Genesis: shell.Genesis, Dial: shell.Dial, Registry: shell.Registry})
 	var goroutines sync.WaitGroup
+	goroutines.Go(func() { runRelay(v.ctx) })
 	for _, run := range []func() error{v.runCore, v.runSyncs, func() error { return shell.Serve(v.ctx) }} {
 		goroutines.Go(func() { v.stop(run()) })
 	}

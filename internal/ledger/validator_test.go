@@ -173,6 +173,11 @@ func (c *cluster) checkLogStatus(validator int) {
 	if err := proof.Verify(c.genesis, nil); err != nil || proof.Status.DecidedEpochs != 1 {
 		c.t.Errorf("the log status is %+v, with error %v; expected 1 decided epoch", proof.Status, err)
 	}
+	request, response := protocol.NewStatusRequest(protocol.GenerateHash()), new(protocol.StatusResponse)
+	c.waitUntil("the validator relays a fresh status", func() bool {
+		return transport.CallWire(c.ctx, client, protocol.RouteRelayStatus, &request, response) == nil && response.Fresh != nil
+	})
+	testutil.RequireNoError(c.t, response.Fresh.Verify(c.genesis, c.genesis.ID(), request, nil))
 }
 
 func (c *cluster) checkRefusals() {

@@ -31,6 +31,12 @@ type attestationCall struct {
 	// matchedEpochs has the epoch of each acknowledgment that matches every view.
 	matchedEpochs []uint64
 	isAnswered    bool
+	// lacksQuorum says that the call has failed.
+	lacksQuorum bool
+}
+
+func hasNoQuorum(calls []*attestationCall) bool {
+	return !slices.ContainsFunc(calls, func(next *attestationCall) bool { return !next.lacksQuorum })
 }
 
 func (r *Relay) admitAttestation(call *inbound.Call) {
@@ -103,7 +109,7 @@ func (r *Relay) relayBatch(ctx context.Context, group protocol.AggregatorGroup, 
 			continue
 		}
 		var err error
-		if len(next.response.Acknowledgments) < group.Quorum() {
+		if next.lacksQuorum = len(next.response.Acknowledgments) < group.Quorum(); next.lacksQuorum {
 			err = errNoQuorum
 		}
 		r.finishCall(protocol.RouteRelayAttest, next.call, &next.response, err)

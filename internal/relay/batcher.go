@@ -13,6 +13,10 @@ import (
 const (
 	slowBatchDuration = hedgeDelay - 50*time.Millisecond
 	minPendingLimit   = 512
+	// Only batches that fail lower the limit further, to minFailedLimit. Clients repeat those requests, which would keep slow aggregators
+	// from ever finishing a batch in time. Below minPendingLimit, batches of under fastBatchDuration double the limit.
+	minFailedLimit    = 32
+	fastBatchDuration = slowBatchDuration / 3
 	// The limit returns to its maximum after limitLifetime without a slow batch.
 	limitLifetime = 5 * time.Second
 )
@@ -23,6 +27,8 @@ type batcher[Request any] struct {
 	// filled is signaled when queued may hold fullCount requests.
 	filled    chan struct{}
 	fullCount int
+	// hasFailed, if set, reports whether a handled batch has cost the aggregators work in vain.
+	hasFailed func([]Request) bool
 
 	// mutex guards the fields below.
 	mutex                      sync.Mutex
@@ -58,12 +64,17 @@ func (b *batcher[Request]) reserveSlot() bool {
 	return true
 }
 
-func (b *batcher[Request]) finishBatch(requestCount int, startTime time.Time) {
+func (b *batcher[Request]) finishBatch(requestCount int, startTime time.Time, hasFailed bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	limit := b.pendingLimit + requestCount/8
-	if time.Since(startTime) > slowBatchDuration {
-		limit, b.slowBatchTime = max(b.pendingLimit-requestCount*3/4, minPendingLimit), time.Now()
+	limit := b.pendingLimit + (requestCount+7)/8
+	switch duration := time.Since(startTime); {
+	case hasFailed:
+		limit, b.slowBatchTime = max(min(b.pendingLimit, b.pendingCount)-requestCount*3/4, minFailedLimit), time.Now()
+	case duration > slowBatchDuration:
+		limit, b.slowBatchTime = max(b.pendingLimit-requestCount*3/4, min(b.pendingLimit, minPendingLimit)), time.Now()
+	case duration < fastBatchDuration && b.pendingLimit < minPendingLimit:
+		limit = b.pendingLimit + requestCount
 	}
 	b.pendingCount, b.pendingLimit = b.pendingCount-requestCount, min(limit, cap(b.queued))
 }
@@ -104,10 +115,11 @@ func (b *batcher[Request]) run(ctx context.Context, interval time.Duration, hand
 			batch = append(batch, <-b.queued)
 		}
 		batches.Go(func() {
-			defer b.finishBatch(len(batch), time.Now())
+			startTime := time.Now()
 			ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 			defer cancel()
 			handle(ctx, batch)
+			b.finishBatch(len(batch), startTime, b.hasFailed != nil && b.hasFailed(batch))
 		})
 	}
 }

@@ -43,6 +43,45 @@ func TestFloodedBatcherKeepsTheGoodputOfTheAggregators(t *testing.T) {
 	})
 }
 
+// Clients repeat each request until it is answered, and the aggregators work also on the batches that have timed out.
+func TestBatcherDrainsTheBacklogOfAStall(t *testing.T) {
+	for _, capacity := range []int{400, 40_000} {
+		synctest.Test(t, func(t *testing.T) {
+			const stallDuration, tick = 4 * time.Second, 10 * time.Millisecond
+			b, backlogCount := newBatcher[*bool](fullAttestationCount, maxPendingAttestations), 0
+			b.hasFailed = func(batch []*bool) bool { return !*batch[0] }
+			var mutex sync.Mutex
+			idleTime := time.Now().Add(stallDuration)
+			t.Cleanup(func() { time.Sleep(attestationInterval) })
+			go b.run(t.Context(), attestationInterval, func(ctx context.Context, batch []*bool) {
+				mutex.Lock()
+				delay := max(0, time.Until(idleTime)) + time.Duration(len(batch))*time.Second/time.Duration(capacity)
+				idleTime = time.Now().Add(delay)
+				mutex.Unlock()
+				if *batch[0] = wait.Sleep(ctx, delay) == nil; !*batch[0] {
+					mutex.Lock()
+					backlogCount += len(batch)
+					mutex.Unlock()
+				}
+			})
+			// At a quarter of the capacity, the backlog needs a third of the stall's duration.
+			for range 3 * stallDuration / tick {
+				time.Sleep(tick)
+				mutex.Lock()
+				for backlogCount += capacity / 400; backlogCount > 0 && b.add(new(bool)); {
+					backlogCount--
+				}
+				mutex.Unlock()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			if delay := time.Until(idleTime); backlogCount > 0 || delay > slowBatchDuration {
+				t.Errorf("at a capacity of %d, %d requests are refused and the aggregators are %s behind; expected neither", capacity, backlogCount, delay)
+			}
+		})
+	}
+}
+
 func TestBatchSizeFollowsTheRate(t *testing.T) {
 	for gap, expectedSize := range map[time.Duration]int{100 * time.Microsecond: fullAttestationCount, 600 * time.Microsecond: 2 * fullAttestationCount, 3 * time.Millisecond: 33} {
 		synctest.Test(t, func(t *testing.T) {

@@ -37,6 +37,10 @@ func (r *Relay) admitStatusRequest(call *inbound.Call) {
 	}
 }
 
+func (r *Relay) runStatusBatches(ctx context.Context) {
+	r.statusRequests.run(ctx, statusInterval, r.relayStatusRequests)
+}
+
 // relayStatusRequests obtains one status for the root of all challenges.
 func (r *Relay) relayStatusRequests(ctx context.Context, calls []statusCall) {
 	challenges := make([]protocol.Hash, len(calls))
@@ -58,12 +62,31 @@ func (r *Relay) relayStatusRequests(ctx context.Context, calls []statusCall) {
 	}
 }
 
+// fetchStatus answers also while an edge's servers are down. All its sessions check the status then, and would dial the aggregators.
 func (r *Relay) fetchStatus(ctx context.Context, request protocol.StatusRequest) (response protocol.StatusResponse, err error) {
 	if r.options.QueryServer == nil {
 		return protocol.StatusResponse{Fresh: r.collectSignatures(ctx, request)}, nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	collected := make(chan *protocol.FreshStatus, 1)
+	collect := func() {
+		fresh := r.collectSignatures(ctx, request)
+		if collected <- fresh; fresh != nil {
+			cancel()
+		}
+	}
+	hedge := time.AfterFunc(statusHedgeDelay, collect)
 	err = r.options.QueryServer(ctx, protocol.RouteRelayStatus, &request, &response)
-	return response, err
+	if isHedged := !hedge.Stop(); err == nil {
+		return response, nil
+	} else if !isHedged {
+		collect()
+	}
+	if fresh := <-collected; fresh != nil {
+		return protocol.StatusResponse{Fresh: fresh}, nil
+	}
+	return protocol.StatusResponse{}, err
 }
 
 // collectSignatures returns the first status that more than a third of the validators sign for request, or nil.

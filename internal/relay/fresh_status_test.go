@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,21 @@ func serveRoutes(t *testing.T, register func(*inbound.Server)) *transport.Client
 
 // startStatusRelays returns an edge before a server. The first faultyCount validators have injected.
 func startStatusRelays(t *testing.T, genesis *protocol.Genesis, injected fault, faultyCount int, signatureCount *atomic.Int64) *testRelay {
+	dial := startValidators(t, genesis, injected, faultyCount, signatureCount)
+	server := startStatusNode(t, genesis, Options{Dial: dial})
+	return &testRelay{T: t, client: startStatusNode(t, genesis, Options{Dial: refuseDial, QueryServer: func(ctx context.Context, route string, request, response wire.Message) error {
+		return transport.CallWire(ctx, server, route, request, response)
+	}})}
+}
+
+func refuseDial(protocol.Endpoint) (*transport.Client, error) { return nil, errors.ErrUnsupported }
+
+func startStatusNode(t *testing.T, genesis *protocol.Genesis, options Options) *transport.Client {
+	options.Genesis, options.Configuration = genesis, &genesis.Log
+	return serveRoutes(t, func(server *inbound.Server) { testutil.RunInBackground(t.Context(), t, New(server, options).Run) })
+}
+
+func startValidators(t *testing.T, genesis *protocol.Genesis, injected fault, faultyCount int, signatureCount *atomic.Int64) func(protocol.Endpoint) (*transport.Client, error) {
 	validators := map[protocol.Endpoint]*transport.Client{}
 	for index, endpoint := range genesis.Validators {
 		ownFault, answer := fault(""), api.SignedStatus{Status: protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}}
@@ -47,14 +63,22 @@ func startStatusRelays(t *testing.T, genesis *protocol.Genesis, injected fault, 
 			})
 		})
 	}
-	startNode := func(options Options) *transport.Client {
-		options.Genesis, options.Configuration = genesis, &genesis.Log
-		return serveRoutes(t, func(server *inbound.Server) { testutil.RunInBackground(t.Context(), t, New(server, options).Run) })
+	return func(endpoint protocol.Endpoint) (*transport.Client, error) { return validators[endpoint], nil }
+}
+
+func TestEdgeRelaysTheStatusWithoutItsServers(t *testing.T) {
+	for name, queryServer := range map[string]func(context.Context, string, wire.Message, wire.Message) error{
+		"refusing": func(context.Context, string, wire.Message, wire.Message) error { return errOverloaded },
+		"silent":   func(ctx context.Context, _ string, _, _ wire.Message) error { <-ctx.Done(); return ctx.Err() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			genesis := protocoltest.NewGenesis(1)
+			edge := &testRelay{T: t, client: startStatusNode(t, genesis, Options{Dial: startValidators(t, genesis, "", 0, new(atomic.Int64)), QueryServer: queryServer})}
+			request, response := protocol.NewStatusRequest(protocol.GenerateHash()), new(protocol.StatusResponse)
+			testutil.RequireNoError(t, edge.call(protocol.RouteRelayStatus, &request, response))
+			testutil.RequireNoError(t, response.Fresh.Verify(genesis, genesis.ID(), request, nil))
+		})
 	}
-	server := startNode(Options{Dial: func(endpoint protocol.Endpoint) (*transport.Client, error) { return validators[endpoint], nil }})
-	return &testRelay{T: t, client: startNode(Options{QueryServer: func(ctx context.Context, route string, request, response wire.Message) error {
-		return transport.CallWire(ctx, server, route, request, response)
-	}})}
 }
 
 func TestEdgeRelaysTheStatusDespiteFaultyValidators(t *testing.T) {
@@ -104,7 +128,7 @@ func TestPathsOfAnEdgeAndAServerAreJoined(t *testing.T) {
 			tree.ExtendPath(&signed.Fresh.Path, 1)
 			return wire.Decode(wire.Encode(signed), response)
 		}
-		testutil.RunInBackground(t.Context(), t, New(server, Options{Genesis: genesis, Configuration: &genesis.Log, QueryServer: queryServer}).Run)
+		testutil.RunInBackground(t.Context(), t, New(server, Options{Genesis: genesis, Configuration: &genesis.Log, Dial: refuseDial, QueryServer: queryServer}).Run)
 	})}
 	var clients sync.WaitGroup
 	for range 20 {

@@ -21,7 +21,7 @@ import (
 
 const (
 	maxRequestBytes = 8 << 10
-	// batchTimeout ends a batch before its clients go to the aggregators themselves, which they do after 1 s.
+	// batchTimeout ends a batch before its clients take the relay for silent, which they do after 1 s or more.
 	batchTimeout = 900 * time.Millisecond
 )
 
@@ -41,6 +41,7 @@ type Options struct {
 	// Without it, the relay answers no progress queries.
 	Prove func(ctx context.Context, head protocol.TreeHead, positions []uint64) (protocol.RangeProof, error)
 	// QueryServer, if set, gets the batches of status requests, so that the validators' load does not grow with the edges.
+	// The relay asks the validators itself only if that fails or is late.
 	QueryServer func(ctx context.Context, route string, request, response wire.Message) error
 	Registry    prometheus.Registerer
 }
@@ -65,22 +66,32 @@ type Relay struct {
 	nodes map[protocol.Endpoint]*routing.Node
 }
 
-// New returns a relay that answers on server while Run runs.
-func New(server *inbound.Server, options Options) *Relay {
+// NewStatusRelay returns the relay of a validator, which needs no Configuration. It answers only status requests, while run runs.
+func NewStatusRelay(server *inbound.Server, options Options) (run func(context.Context)) {
+	return newRelay(server, options).runStatusBatches
+}
+
+func newRelay(server *inbound.Server, options Options) *Relay {
 	r := &Relay{
-		options: options, ledgerID: options.Genesis.ID(), log: protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)),
-		attestations:   newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations),
-		boundaries:     newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries),
+		options: options, ledgerID: options.Genesis.ID(), nodes: map[protocol.Endpoint]*routing.Node{},
 		statusRequests: newBatcher[statusCall](maxPendingStatuses/4, maxPendingStatuses),
-		notices:        newNoticeCache(),
-		nodes:          map[protocol.Endpoint]*routing.Node{},
 		calls: promauto.With(options.Registry).NewCounterVec(
 			prometheus.CounterOpts{Name: "tallyrod_relay_calls_total", Help: "Relayed attestations, boundary queries and status requests."}, []string{"route", "result"}),
 	}
+	server.Handle(protocol.RouteRelayStatus, maxRequestBytes, r.admitStatusRequest)
+	return r
+}
+
+// New returns a relay that answers on server while Run runs.
+func New(server *inbound.Server, options Options) *Relay {
+	r := newRelay(server, options)
+	r.log, r.notices = protocol.NewLog(options.Configuration.Descriptor, protocol.NewSignatureCache(1<<10)), newNoticeCache()
+	r.attestations = newBatcher[*attestationCall](fullAttestationCount, maxPendingAttestations)
+	r.attestations.hasFailed = hasNoQuorum
+	r.boundaries = newBatcher[*inbound.Call](maxPendingBoundaries/4, maxPendingBoundaries)
 	r.SetConfiguration(options.Configuration)
 	server.Handle(protocol.RouteRelayAttest, maxRequestBytes, r.admitAttestation)
 	server.Handle(protocol.RouteRelayBoundary, len(protocol.Hash{}), r.admitBoundaryQuery)
-	server.Handle(protocol.RouteRelayStatus, maxRequestBytes, r.admitStatusRequest)
 	server.Handle(protocol.RouteLogStatus, 0, inbound.BlockingWire(r.answerStatus))
 	if options.Prove != nil {
 		server.Handle(protocol.RouteRelayViolation, maxRequestBytes, r.admitViolationQuery)
@@ -99,7 +110,7 @@ func (r *Relay) Run(ctx context.Context) error {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { r.attestations.run(ctx, attestationInterval, r.relayAttestations) })
 	tasks.Go(func() { r.boundaries.run(ctx, boundaryInterval, r.relayBoundaryQueries) })
-	tasks.Go(func() { r.statusRequests.run(ctx, statusInterval, r.relayStatusRequests) })
+	tasks.Go(func() { r.runStatusBatches(ctx) })
 	tasks.Go(func() { r.followStatus(ctx) })
 	if r.options.Prove != nil {
 		r.followProgress(ctx)

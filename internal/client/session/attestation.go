@@ -47,6 +47,8 @@ type Attestation struct {
 	IsNew, IsScheduled bool
 	// areReceiptsReported says that there are receipts, and that f+1 aggregators kept each when the attestation was signed.
 	areReceiptsReported bool
+	// isConfirmed says that this Core has seen every view confirmed, so the audit covers them without the attestation.
+	isConfirmed bool
 	// isLinking says that the first delivery waits for a LinkQuery.
 	isLinking bool
 	// isSent says that this Core has started a delivery.
@@ -124,6 +126,7 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 	sealed := c.addAttestations(Attestation{
 		Attestation:         protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
 		areReceiptsReported: len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
+		isConfirmed:         c.findUnconfirmedTime() == Never && s.Violation == "",
 		FirstOperation:      s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
 	}, views)
 	s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
@@ -274,7 +277,11 @@ func (c *Core) deferMatchedDeliveries(deliveries []*Delivery) (immediate []*Deli
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
 	attestation.isLinking, attestation.isSent = false, true
 	attestation.deliveryCount++
-	return &Delivery{Attestation: attestation, IsPosted: attestation.Posted, WasCovered: attestation.isCovered, config: &c.config}
+	isLogRunning := attestation.Log == c.log.ID && !c.log.Retired
+	return &Delivery{
+		Attestation: attestation, IsPosted: attestation.Posted, WasCovered: attestation.isCovered, config: &c.config,
+		isLogRunning: isLogRunning, isDeferrable: isLogRunning && (attestation.isConfirmed || attestation.isMatched),
+	}
 }
 
 // FinishDelivery ends delivery, and reports whether it is the first to cover its attestation or to post it.
@@ -303,7 +310,7 @@ func (c *Core) FinishDelivery(now time.Duration, delivery *Delivery) (isFirst bo
 		return false
 	}
 	c.scheduleRetry(now + c.config.Ledger.EpochDuration()/fallbackDivisor)
-	c.setMatched(attestation, delivery.IsMatched || (attestation.isMatched && !delivery.hasUnmatchedView))
+	c.setMatched(attestation, delivery.IsMatched || ((attestation.isMatched || attestation.isConfirmed) && !delivery.hasUnmatchedView))
 	if isFirst = delivery.IsPosted && !attestation.Posted; isFirst {
 		attestation.Posted = true
 		c.storeMessage(attestation.GetStoreKey, attestation)

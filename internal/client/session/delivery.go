@@ -20,8 +20,9 @@ var ErrUnknownConfiguration = errors.New("the aggregators use an unknown configu
 
 // Delivery is one attempt to hand an attestation to the audit. After SetLog, the driver takes these steps until IsCovered:
 //
-//  1. It sends the attestation to the provider: ReceiveRelayed.
-//  2. It asks the members of GetGroup until IsComplete or a timeout: ReceiveAcknowledgments, which may select another group.
+//  1. It sends the attestation to the relays that NewRelaySchedule selects: ReceiveRelayed.
+//  2. Once that starts the direct step, it asks the members of GetGroup until IsComplete or a timeout: ReceiveAcknowledgments, which
+//     may select another group. Step 1 goes on meanwhile.
 //  3. It stops if SkipsLedger. If IsPosted, it reads the final contract state: ReceiveFinalState.
 //  4. Unless SkipsPost, it submits NewTransaction, and sets IsPosted if a validator accepts that.
 type Delivery struct {
@@ -51,6 +52,12 @@ type Delivery struct {
 	hasDeliveredReceipts bool
 	// hasUnmatchedView says that an aggregator has acknowledged a view that its log lacks.
 	hasUnmatchedView bool
+	// isLogRunning says that the attestation's log is neither retired nor replaced.
+	isLogRunning bool
+	// isDeferrable says that besides, an honest member has every view in its log, as a confirmation or an earlier delivery has shown.
+	isDeferrable bool
+	// hasBusyRelay is RelaySchedule.HasBusyRelay.
+	hasBusyRelay bool
 	// isScheduled is false if the application has requested the delivery.
 	isScheduled bool
 	// precedesNew says that the same request delivers a later attestation for the first time.
@@ -185,7 +192,12 @@ func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (has
 
 // InheritFailure takes the result of the steps 1 and 2 of probe, which has d in Deferred and has found no quorum.
 func (d *Delivery) InheritFailure(probe *Delivery) {
-	d.IsMatched, d.hasUnmatchedView = probe.IsMatched, probe.hasUnmatchedView
+	d.IsMatched, d.hasUnmatchedView, d.hasBusyRelay = probe.IsMatched, probe.hasUnmatchedView, probe.hasBusyRelay
+}
+
+// ReceiveRelaySchedule takes the schedule of steps 1 and 2, which have found no quorum.
+func (d *Delivery) ReceiveRelaySchedule(schedule *RelaySchedule) {
+	d.hasBusyRelay = schedule.HasBusyRelay
 }
 
 func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Acknowledgment) bool) int {
@@ -200,12 +212,18 @@ func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Ac
 
 // SkipsLedger reports whether the delivery leaves the ledger to a later one. In an outage of the aggregators, every
 // session's retries would otherwise saturate the validators and fill the direct lane, which victims need (journal/datagrams.md).
-func (d *Delivery) SkipsLedger() bool { return d.IsMatched && d.isScheduled }
+// A busy relay shows such an outage to a closing session too. A provider that feigns one withholds no view from the audit.
+func (d *Delivery) SkipsLedger() bool {
+	return (d.IsMatched && d.isScheduled) || (d.IsRedundant() && d.hasBusyRelay && d.isLogRunning)
+}
+
+// IsRedundant reports whether the ledger would give the audit no new view. The driver then posts to one validator only.
+func (d *Delivery) IsRedundant() bool { return d.IsMatched || (d.isDeferrable && !d.hasUnmatchedView) }
 
 // SkipsPost limits a session's end to one post of a matched attestation, however many an outage has left in
 // the outbox. That request cannot succeed through the ledger anyway, because no block has its new attestation yet.
 func (d *Delivery) SkipsPost() bool {
-	return d.WasCovered || d.SkipsLedger() || (d.IsMatched && d.precedesNew)
+	return d.WasCovered || d.SkipsLedger() || (d.IsRedundant() && d.precedesNew)
 }
 
 // ReceiveFinalState covers the attestation if the final contract state holds it, or if a consistent epoch covers all its views.

@@ -63,7 +63,7 @@ func TestUnmatchedAttestationIsNeverDeferred(t *testing.T) {
 	const attestationCount = 3
 	h := newHarness(t, manualConfig)
 	for range attestationCount {
-		h.readConfirmed()
+		h.startUnconfirmedSession()
 		_, err := h.Seal(h.now)
 		expectError(t, err, nil)
 	}

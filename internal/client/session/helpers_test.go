@@ -224,6 +224,8 @@ func (h *harness) restartCore() {
 	for _, key := range slices.Sorted(maps.Keys(h.store)) {
 		if strings.HasPrefix(key, session.ReceiptPrefix) {
 			stored.Receipts = append(stored.Receipts, session.Change{Key: key, Value: h.store[key]})
+		} else if strings.HasPrefix(key, session.MatchedPrefix) {
+			stored.MatchedHashes = append(stored.MatchedHashes, protocol.Hash(h.store[key]))
 		} else if key == session.ScheduleKey {
 			stored.Schedule = new(session.ScheduledAttestation)
 			expectError(h.t, wire.Decode(h.store[key], stored.Schedule), nil)

@@ -3,24 +3,42 @@ package status
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+// Each source has a turn, after which a check also asks the next. A jitter is the largest random addition to a delay.
 const (
 	// A call that has its response waits urgentHedgeDelay and the round trips for the provider, which answers within 600 ms.
 	urgentHedgeDelay = 750 * time.Millisecond
-	// hedgeDelay bounds that time, and is the time for which an aggregator may be silent.
+	// hedgeDelay bounds that time. It is also the turn of each later relay in a search for replaced nodes without
+	// a valid status: that must end within one call, because the process may not make another.
 	hedgeDelay = 1500 * time.Millisecond
-	// backgroundHedgeDelay applies to the provider otherwise, so that its stall does not move its sessions to the other nodes.
+	// backgroundHedgeDelay is the provider's turn in that search.
 	backgroundHedgeDelay = 3 * time.Second
+	// While the status is valid, the provider's turn outlasts a short stall of any role.
+	validHedgeDelay, validHedgeJitter = 4 * time.Second, 2 * time.Second
+	// Otherwise the f+1 aggregators share membersDelay, so that a first dial can wait behind those of all other sessions.
+	// A validator's relay has as long as one of them.
+	membersDelay, membersJitter = 5500 * time.Millisecond, 1500 * time.Millisecond
+	// A busy relay is asked again after one to two retry delays. Those of an urgent check start at minRetryDelay and double.
+	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
 	// validatorTimeout does not include the round trips.
 	validatorTimeout = 2 * time.Second
 	// relayTimeout bounds the age of a status that a relay has held back.
 	relayTimeout = 4 * time.Second
 	// connectionRoundTrips is what TCP, TLS 1.3 and one request take.
 	connectionRoundTrips = 3
+)
+
+// The driver wraps these around the error of a relay.
+var (
+	// ErrBusy says that the relay has refused with status 429 or 503, or has reached Request.Timeout.
+	ErrBusy = errors.New("the relay is busy")
+	// ErrUnreachable says that the request had no connection.
+	ErrUnreachable = errors.New("the relay is unreachable")
 )
 
 // ErrNotSigned is a relay's answer that too few validators have signed for it.
@@ -39,6 +57,8 @@ const (
 	// SourceProvider is the edge or server to which the client is connected.
 	SourceProvider Source = iota
 	SourceAggregator
+	// SourceValidatorRelay is the validator that SourceValidators asks first. It costs one dial instead of a quorum's.
+	SourceValidatorRelay
 	// SourceValidators asks a quorum of them on protocol.RouteLogStatus, and takes the latest status. CheckProofCount gives the result.
 	SourceValidators
 )
@@ -57,11 +77,30 @@ type Check struct {
 	// The next source is asked hedgeAge after hedgeStart.
 	hedgeStart time.Time
 	hedgeAge   time.Duration
+	// memberDelay is the turn of each relay after the provider.
+	memberDelay time.Duration
+	retries     []retry
 
-	isAwaited, countsIfFailed, hasAskedValidators bool
-	askedMemberCount, pendingCount                int
-	// latestRequest is the Request.number of the source that was asked last.
+	// isUrgent says that a caller of Start waits.
+	isAwaited, isUrgent, countsIfFailed bool
+	// latestSource was asked last, with the Request.number latestRequest.
+	latestSource  Source
 	latestRequest int
+	// pendingCount does not include retries, so they do not prolong a check that has failed.
+	askedMemberCount, pendingCount int
+	// notSignedCount counts the answers with ErrNotSigned.
+	notSignedCount int
+}
+
+// retry is a request that is sent again Request.retryDelay after failedAt.
+type retry struct {
+	Request
+	failedAt time.Time
+}
+
+// addJitter returns base and the check's random share of maxJitter.
+func (c *Check) addJitter(base, maxJitter time.Duration) time.Duration {
+	return base + maxJitter*time.Duration(c.request.Challenge[0])/256
 }
 
 // Request is one call of a Check.
@@ -75,6 +114,8 @@ type Request struct {
 	Timeout time.Duration
 
 	number int
+	// retryDelay is 0 for the first request to a source.
+	retryDelay time.Duration
 	// lagSlots is that of the verified response.
 	lagSlots uint64
 }
@@ -115,7 +156,7 @@ func (t *Tracker) startCheck(now time.Time) *Check {
 func (t *Tracker) sendRequest(source Source) {
 	check := t.latest
 	check.pendingCount++
-	check.latestRequest++
+	check.latestSource, check.latestRequest = source, check.latestRequest+1
 	timeout := relayTimeout
 	if source == SourceValidators {
 		timeout = validatorTimeout + connectionRoundTrips*t.GetRoundTrip()
@@ -126,9 +167,7 @@ func (t *Tracker) sendRequest(source Source) {
 	})
 }
 
-func (c *Check) isInProviderTurn() bool {
-	return !c.IsFinished && c.askedMemberCount == 0 && !c.hasAskedValidators
-}
+func (c *Check) isInProviderTurn() bool { return !c.IsFinished && c.latestSource == SourceProvider }
 
 // ChangeProvider repeats the request of an awaited check once, because the client has moved to another edge or server. That gets no more time.
 func (t *Tracker) ChangeProvider() {
@@ -137,47 +176,79 @@ func (t *Tracker) ChangeProvider() {
 	}
 }
 
-// awaitCheck lets the check ask other nodes once the provider has been silent for providerDelay.
-func (t *Tracker) awaitCheck(now time.Time, providerDelay time.Duration) *Check {
-	check := t.findReusable(now)
-	if check == nil {
-		check = t.startCheck(now)
+func (t *Tracker) findOrStartCheck(now time.Time) *Check {
+	if check := t.findReusable(now); check != nil {
+		return check
+	}
+	return t.startCheck(now)
+}
+
+// awaitCheck lets check, which is the latest, ask other nodes after the provider's turn of providerDelay.
+func (t *Tracker) awaitCheck(now time.Time, check *Check, providerDelay time.Duration) *Check {
+	if check.memberDelay == 0 {
+		check.memberDelay = check.addJitter(membersDelay, membersJitter) / time.Duration(t.GetMemberCount())
 	}
 	if check.isInProviderTurn() && (!check.isAwaited || providerDelay < check.hedgeAge-GetAge(now, check.hedgeStart)) {
-		check.isAwaited = true
-		t.scheduleHedge(now, providerDelay)
+		check.isAwaited, check.hedgeStart, check.hedgeAge = true, now, providerDelay
+		t.scheduleTick(now)
 	}
 	return check
 }
 
-func (t *Tracker) scheduleHedge(now time.Time, delay time.Duration) {
-	t.latest.hedgeStart, t.latest.hedgeAge, t.effects.TickAfter = now, delay, delay
+// scheduleTick sets the time of the next turn or retry.
+func (t *Tracker) scheduleTick(now time.Time) {
+	check, remaining := t.latest, []time.Duration{}
+	if check.latestSource != SourceValidators {
+		remaining = append(remaining, check.hedgeAge-GetAge(now, check.hedgeStart))
+	}
+	for _, next := range check.retries {
+		remaining = append(remaining, next.getRemainingDelay(now))
+	}
+	if len(remaining) > 0 {
+		t.effects.TickAfter = max(slices.Min(remaining), 1)
+	}
 }
 
-// askNextSource skips the aggregators for an epoch after one has reported an outage of the ledger, in which checks are frequent.
+func (r retry) getRemainingDelay(now time.Time) time.Duration {
+	return r.Check.addJitter(r.retryDelay, r.retryDelay) - GetAge(now, r.failedAt)
+}
+
+// askNextSource skips the relays for an epoch after an aggregator has reported an outage of the ledger, in which checks are frequent.
 func (t *Tracker) askNextSource(now time.Time) {
-	check := t.latest
-	if check.askedMemberCount < t.GetMemberCount() && GetAge(now, t.outageReportedAt) >= t.Ledger.EpochDuration() {
+	switch check := t.latest; {
+	case check.latestSource == SourceValidatorRelay || GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
+		t.sendRequest(SourceValidators)
+	case check.askedMemberCount < t.GetMemberCount():
 		t.sendRequest(SourceAggregator)
 		check.askedMemberCount++
-		t.scheduleHedge(now, hedgeDelay)
-	} else {
-		t.sendRequest(SourceValidators)
-		check.hasAskedValidators = true
+		check.hedgeStart, check.hedgeAge = now, check.memberDelay
+		// Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
+		if remaining := t.Validity.expiryAge - GetAge(now, t.Validity.checkedAt); check.askedMemberCount == t.GetMemberCount() && remaining > check.hedgeAge {
+			check.hedgeAge = check.addJitter(check.hedgeAge, min(remaining-check.hedgeAge, t.Ledger.EpochDuration()/2))
+		}
+	default:
+		t.sendRequest(SourceValidatorRelay)
+		check.hedgeStart, check.hedgeAge = now, check.memberDelay
 	}
 }
 
-// Tick asks the next source if the previous one is late.
+// Tick repeats the requests of busy relays, and asks the next source once the turn of the previous one has ended.
 func (t *Tracker) Tick(now time.Time) {
 	check := t.latest
-	if check == nil || check.IsFinished || !check.isAwaited || check.hasAskedValidators {
+	if check == nil || check.IsFinished || !check.isAwaited {
 		return
 	}
-	if remaining := check.hedgeAge - GetAge(now, check.hedgeStart); remaining > 0 {
-		t.effects.TickAfter = remaining
-	} else {
+	check.retries = slices.DeleteFunc(check.retries, func(next retry) bool {
+		isDue := next.getRemainingDelay(now) <= 0
+		if isDue {
+			t.effects.Requests = append(t.effects.Requests, next.Request)
+		}
+		return isDue
+	})
+	if check.latestSource != SourceValidators && GetAge(now, check.hedgeStart) >= check.hedgeAge {
 		t.askNextSource(now)
 	}
+	t.scheduleTick(now)
 }
 
 // FinishRequest ends request. err is nil if the driver has adopted a status that VerifyResponse or enough validators have proven.
@@ -186,32 +257,61 @@ func (t *Tracker) FinishRequest(now time.Time, request Request, err error) {
 	if check.IsFinished {
 		return
 	}
-	check.pendingCount--
+	if request.retryDelay == 0 {
+		check.pendingCount--
+	}
 	lag := time.Duration(request.lagSlots) * t.Ledger.BlockInterval()
 	// Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
 	if err == nil && request.Source != SourceValidators && GetAge(now, check.resultTime) >= t.Ledger.EpochDuration()-lag {
 		err = errExpired
 	}
-	if request.Source == SourceAggregator && errors.Is(err, ErrNotSigned) {
-		t.outageReportedAt = now
-	}
 	if err == nil || request.Source == SourceValidators || !check.isAwaited {
 		check.Err, check.lag = err, lag
 	}
 	switch {
-	case err == nil || (check.hasAskedValidators && check.pendingCount == 0):
+	case err == nil || (check.latestSource == SourceValidators && check.pendingCount == 0):
 		t.finishCheck(now, check)
 	case !check.isAwaited: // The next check asks the replica that has answered the call.
 		t.finishCheck(now, check)
 		t.latest = nil
-	case !check.hasAskedValidators && request.number == check.latestRequest:
-		t.askNextSource(now)
+	default:
+		if keepsTurn := t.recordFailure(now, request, err); !keepsTurn && check.latestSource != SourceValidators && request.number == check.latestRequest {
+			t.askNextSource(now)
+		}
+		t.scheduleTick(now)
 	}
+}
+
+// recordFailure plans the retry of a relay that may answer later, and reports whether the next source waits for the end of its turn.
+func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keepsTurn bool) {
+	check, isNotSigned := request.Check, errors.Is(err, ErrNotSigned)
+	if isNotSigned {
+		check.notSignedCount++
+	}
+	// One such answer may come from a relay that is short of CPU.
+	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 {
+		t.outageReportedAt = now
+		return false
+	}
+	mayRestart := errors.Is(err, ErrUnreachable) && request.Source == SourceProvider && !check.isUrgent && !t.Validity.IsExpired(now)
+	if !isNotSigned && !mayRestart && !errors.Is(err, ErrBusy) {
+		return false
+	}
+	if request.retryDelay = min(max(2*request.retryDelay, minRetryDelay), maxRetryDelay); !check.isUrgent {
+		request.retryDelay = maxRetryDelay
+	}
+	check.retries = append(check.retries, retry{request, now})
+	return request.Source != SourceProvider || !t.IsMemberConnected()
 }
 
 func (t *Tracker) finishCheck(now time.Time, check *Check) {
 	if check.IsFinished, t.effects.Finished = true, check; check.Err != nil {
 		check.resultTime = now
+	}
+	if check.Err != nil && check.isAwaited {
+		t.backoffStart, t.backoff = now, check.addJitter(t.Ledger.EpochDuration()/2, t.Ledger.EpochDuration()/2)
+	} else if check.Err == nil {
+		t.backoff = 0
 	}
 	t.updateValidity(now, check)
 }

@@ -1,5 +1,6 @@
-// Package status decides when a client checks the log's final status, and whom it asks: its provider, then
-// aggregators, and last the validators. Relays cannot forge or replay an answer, so they can only delay a check.
+// Package status decides when a client checks the log's final status, and whom it asks: its provider, then f+1
+// aggregators, one validator's relay, and last a quorum of validators. Relays cannot forge or replay an answer, so they can only delay a check.
+// Each further source costs a handshake, so a relay that is busy keeps its turn and is asked again, until any source has answered.
 // Tracker is a pure core: its driver owns the clock and the network.
 package status
 
@@ -28,6 +29,8 @@ type Config struct {
 	GetRoundTrip func() time.Duration
 	// GetMemberCount returns how many aggregators of group 0 include an honest one.
 	GetMemberCount func() int
+	// IsMemberConnected reports whether the first aggregator needs no further dial.
+	IsMemberConnected func() bool
 }
 
 // Validity says until when a client may count aggregators' signatures. Replaced aggregators may all be faulty, and only
@@ -69,6 +72,9 @@ type Tracker struct {
 	effects Effects
 	// outageReportedAt is when an aggregator last answered that the validators do not sign.
 	outageReportedAt time.Time
+	// After every source has failed, StartAfterFailure asks only the provider for backoff.
+	backoffStart time.Time
+	backoff      time.Duration
 	// failureDebt is the part of the failures' budget that was spent at failureDebtAt.
 	failureDebt   time.Duration
 	failureDebtAt time.Time
@@ -83,14 +89,16 @@ func (t *Tracker) TakeEffects() (effects Effects) {
 // Prefetch asks the provider for the status that the caller's response will need. The check asks no other node
 // until somebody waits for it, so a slow provider does not move its sessions to the aggregators.
 func (t *Tracker) Prefetch(now time.Time) {
-	if t.Validity.IsExpired(now) && t.findReusable(now) == nil {
-		t.startCheck(now)
+	if t.Validity.IsExpired(now) {
+		t.findOrStartCheck(now)
 	}
 }
 
 // Start returns the running check, one that has just finished, or else a new one.
 func (t *Tracker) Start(now time.Time) *Check {
-	return t.awaitCheck(now, min(urgentHedgeDelay+connectionRoundTrips*t.GetRoundTrip(), hedgeDelay))
+	check := t.findOrStartCheck(now)
+	check.isUrgent = true
+	return t.awaitCheck(now, check, min(urgentHedgeDelay+connectionRoundTrips*t.GetRoundTrip(), hedgeDelay))
 }
 
 // Renew is for a caller that has just received a response, and so is not offline. It returns the check for which
@@ -99,7 +107,8 @@ func (t *Tracker) Renew(now time.Time) *Check {
 	if !t.Validity.IsRenewalDue(now) {
 		return nil
 	}
-	check := t.awaitCheck(now, backgroundHedgeDelay)
+	check := t.findOrStartCheck(now)
+	t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)
 	}
@@ -118,7 +127,17 @@ func (t *Tracker) StartAfterFailure(now time.Time) *Check {
 		}
 		t.failureDebt, t.failureDebtAt = debt+cost, now
 	}
-	return t.awaitCheck(now, backgroundHedgeDelay)
+	switch check := t.findOrStartCheck(now); {
+	case GetAge(now, t.backoffStart) < t.backoff: // In an outage of all nodes, the dials of every session would await their return.
+		return check
+	case t.Validity.IsExpired(now):
+		if !check.isUrgent {
+			check.memberDelay = hedgeDelay
+		}
+		return t.awaitCheck(now, check, backgroundHedgeDelay)
+	default:
+		return t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
+	}
 }
 
 // DiscardResult keeps the latest result from being reused, because a later status is known to exist.

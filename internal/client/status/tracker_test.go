@@ -25,6 +25,7 @@ func newHarness(t *testing.T) *harness {
 	h.Config = Config{
 		Ledger: &protocol.LedgerParameters{BlockIntervalMillis: 500, EpochBlocks: 60}, GenerateHash: protocol.GenerateHash,
 		GetRoundTrip: func() time.Duration { return 0 }, GetMemberCount: func() int { return 2 },
+		IsMemberConnected: func() bool { return true },
 	}
 	return h
 }
@@ -80,13 +81,19 @@ func TestSilentSourcesAreHedgedInOrder(t *testing.T) {
 	check := h.Start(h.now)
 	provider := h.expectRequest(SourceProvider, 0)
 	h.expect("a bounded timeout", provider.Timeout == relayTimeout)
-	for member := range 2 {
-		h.advance(hedgeDelay)
-		h.expectRequest(SourceAggregator, member)
-	}
-	h.FinishRequest(h.now, provider, errRefused)
-	h.expectNoRequest() // The second aggregator still has time.
 	h.advance(hedgeDelay)
+	for member := range 2 {
+		h.expectRequest(SourceAggregator, member)
+		if member == 1 {
+			h.FinishRequest(h.now, provider, errRefused)
+		}
+		h.advance(check.memberDelay - 1)
+		h.expectNoRequest()
+		h.advance(1)
+	}
+	h.expect("the aggregators have 5.5 to 7 s", 2*check.memberDelay >= 5500*time.Millisecond && 2*check.memberDelay <= 7*time.Second)
+	h.expectRequest(SourceValidatorRelay, 0)
+	h.advance(check.memberDelay)
 	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), errRefused)
 	h.expect("the check waits for the aggregators", !check.IsFinished)
 }
@@ -204,6 +211,7 @@ func TestStatusFromBeforeASleepReleasesNoCall(t *testing.T) {
 		h.expect("the call waits", !check.IsFinished)
 		h.FinishRequest(h.now, h.expectRequest(SourceAggregator, member), nil)
 	}
+	h.FinishRequest(h.now, h.expectRequest(SourceValidatorRelay, 0), nil)
 	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), nil)
 	h.expect("the validators' status releases the call", check.IsFinished && check.Err == nil)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// RouteSignStatus is for servers and aggregators: protocol.StatusRequest, SignedStatus.
+// RouteSignStatus is for relays: protocol.StatusRequest, SignedStatus.
 const RouteSignStatus = "/v1/ledger/sign-status"
 
 // SignedStatus is one validator's signature on the FreshStatement of its final status.

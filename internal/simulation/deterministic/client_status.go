@@ -1,6 +1,7 @@
 package deterministic
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -25,7 +26,8 @@ func newStatusDriver(c *client) *statusDriver {
 	d := &statusDriver{client: c, memberOrder: w.random.Perm(groupSize)}
 	d.tracker.Config = status.Config{
 		Ledger: &w.genesis.Ledger, GenerateHash: w.drawHash, GetRoundTrip: func() time.Duration { return stepMillis * time.Millisecond },
-		GetMemberCount: func() int { return groupSize - aggregatorQuorum + 1 },
+		GetMemberCount:    func() int { return groupSize - aggregatorQuorum + 1 },
+		IsMemberConnected: func() bool { return d.hasAskedAggregator },
 	}
 	return d
 }
@@ -65,19 +67,23 @@ func (d *statusDriver) await(start func(now time.Time) *status.Check, finish fun
 
 func (d *statusDriver) performRequest(request *status.Request, finish func(error)) {
 	c, w := d.client, d.client.world
+	if request.Source > status.SourceAggregator && !d.hasAskedAggregator {
+		w.failf(Rule, "%s asks the validators for the status before any aggregator", c.name)
+	}
 	if request.Source == status.SourceValidators {
-		if !d.hasAskedAggregator {
-			w.failf(Rule, "%s asks the validators for the status before any aggregator", c.name)
-		}
 		d.queryValidators(request, finish)
 		return
 	}
 	relay, isFaulty, isReachable := drawElement(w.random, w.endpoints...).getProcess(), !w.plan.isProviderHonest(), true
-	if request.Source == status.SourceAggregator {
+	switch request.Source {
+	case status.SourceAggregator:
 		index := d.memberOrder[request.Member]
 		target := w.findMember(c.status.GetCosigners().Group[index].PublicKey)
 		_, isCorrect := target.(*aggregator)
 		relay, isFaulty, isReachable, d.hasAskedAggregator = target.getProcess(), !isCorrect, c.canReach(index), true
+	case status.SourceValidatorRelay:
+		target := drawElement(w.random, w.validators...)
+		relay, isFaulty = target.process, target.isFaulty
 	}
 	sentSlot, isFinished := w.getSlot(), false
 	end := func(response *protocol.StatusResponse) {
@@ -85,7 +91,7 @@ func (d *statusDriver) performRequest(request *status.Request, finish func(error
 			return
 		}
 		if isFinished = true; response == nil {
-			finish(errRequestTimeout)
+			finish(errors.Join(status.ErrBusy, errRequestTimeout))
 			return
 		}
 		proven, err := request.VerifyResponse(w.genesis, w.ledgerID, response, signatureCache)

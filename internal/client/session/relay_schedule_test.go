@@ -1,0 +1,87 @@
+package session_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+// traceRelaySchedule returns the time of the first request to each relay, and of the schedule's last step.
+// Each relay is "busy" or "failed" at once, or "silent".
+func traceRelaySchedule(schedule *session.RelaySchedule, behaviors ...string) string {
+	var steps []string
+	for now, askedCount := time.Duration(0), 0; ; now = max(now, schedule.GetWakeTime()) {
+		relays, startsDirect, err := schedule.Advance(now)
+		if err != nil {
+			return strings.Join(append(steps, fmt.Sprint("end ", now)), ", ")
+		} else if startsDirect {
+			return strings.Join(append(steps, fmt.Sprint("direct ", now)), ", ")
+		}
+		for _, relay := range relays {
+			if relay == askedCount {
+				if askedCount++; relay != session.RelayProvider {
+					steps = append(steps, fmt.Sprint("member ", now))
+				}
+			}
+			if behaviors[relay] != "silent" {
+				schedule.RecordFailure(now, relay, behaviors[relay] == "busy")
+			}
+		}
+	}
+}
+
+func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
+	for _, test := range []struct {
+		isConfirmed, isConnected bool
+		groupSize                int
+		jitter                   float64
+		timeout                  time.Duration
+		behaviors, expected      string
+	}{
+		{false, false, 4, 0, session.Never, "busy busy", "member 0s, direct 3.5s"},
+		{false, false, 4, 1, session.Never, "silent failed", "member 1s, direct 1s"},
+		{false, false, 4, 1, session.Never, "silent silent busy", "member 1s, member 3.5s, direct 3.5s"},
+		{false, false, 4, 1, session.Never, "busy silent silent", "member 0s, member 3.5s, end 8.5s"},
+		{false, false, 7, 1, session.Never, "silent silent silent failed", "member 1s, member 2.25s, member 3.5s, direct 3.5s"},
+		{true, false, 4, 0, session.Never, "busy busy", "member 4s, direct 8s"},
+		{true, false, 4, 1, session.Never, "busy busy", "member 8s, direct 14s"},
+		{true, true, 4, 0, session.Never, "busy busy", "member 0s, direct 4s"},
+		{true, false, 4, 0, session.Never, "failed failed", "member 0s, direct 0s"},
+		{true, false, 4, 0, session.Never, "silent silent silent", "member 2s, member 6s, end 11s"},
+		{true, false, 4, 1, 3 * time.Second, "busy busy", "member 1s, direct 1.5s"},
+	} {
+		h := newHarness(t, manualConfig)
+		if h.readConfirmed(); !test.isConfirmed {
+			h.readKey(session.PolicyBackground, "key")
+		}
+		schedule := h.sealSession()[0].NewRelaySchedule(session.RelayConfig{
+			Ledger: &protocol.LedgerParameters{BlockIntervalMillis: 500, WindowBlocks: 16}, Group: make(protocol.AggregatorGroup, test.groupSize), Jitter: test.jitter,
+			ProviderTimeout: session.RelayTimeout, DirectTimeout: 5 * time.Second, Timeout: test.timeout, IsMemberConnected: func() bool { return test.isConnected },
+		})
+		if actual := traceRelaySchedule(schedule, strings.Fields(test.behaviors)...); actual != test.expected {
+			t.Errorf("the steps of %+v are %q", test, actual)
+		}
+	}
+}
+
+func TestBusyRelayKeepsOnlyARedundantAttestationFromTheLedger(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		for _, isBusy := range []bool{false, true} {
+			h := newHarness(t, session.Config{ManualAttestation: true, IsDurable: true})
+			if h.readConfirmed(); !isConfirmed {
+				h.readKey(session.PolicyBackground, "key")
+			}
+			for _, delivery := range h.sealSession() {
+				delivery.ReceiveRelaySchedule(&session.RelaySchedule{HasBusyRelay: isBusy})
+				expectEqual(t, "SkipsPost", delivery.SkipsPost(), isConfirmed && isBusy)
+				h.FinishDelivery(h.now, delivery)
+			}
+			h.restartCore()
+			expectEqual(t, "IsRedundant after a restart", h.StartDeliveries()[0].IsRedundant(), isConfirmed)
+		}
+	}
+}

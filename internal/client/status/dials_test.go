@@ -1,0 +1,91 @@
+package status
+
+import (
+	"testing"
+	"time"
+)
+
+// newSessionHarness returns a session with a valid status and no connection to an aggregator.
+func newSessionHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	h.IsMemberConnected = func() bool { return false }
+	h.Start(h.now)
+	h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), nil)
+	h.advance(2 * time.Second)
+	return h
+}
+
+// runOutage calls event every 100 ms for duration, and fails each request with getError, or leaves it pending if that is nil.
+// It returns the times of the requests to each source.
+func (h *harness) runOutage(duration time.Duration, event func(time.Time) *Check, getError func(Source) error) map[Source][]time.Duration {
+	times := map[Source][]time.Duration{}
+	for start := h.now; h.now.Sub(start) < duration; h.advance(100 * time.Millisecond) {
+		event(h.now)
+		for _, request := range h.TakeEffects().Requests {
+			times[request.Source] = append(times[request.Source], h.now.Sub(start))
+			if err := getError(request.Source); err != nil {
+				h.FinishRequest(h.now, request, err)
+			}
+		}
+	}
+	return times
+}
+
+func TestShortOutageOfTheProviderOrTheLedgerCausesNoDial(t *testing.T) {
+	for _, err := range []error{ErrBusy, ErrUnreachable, ErrNotSigned, nil} {
+		for _, isRenewal := range []bool{false, true} {
+			h := newSessionHarness(t)
+			event := h.StartAfterFailure
+			if isRenewal {
+				h.advance(epochDuration / 2)
+				event = h.Renew
+			}
+			times := h.runOutage(4*time.Second, event, func(Source) error { return err })
+			h.expect("only the provider is asked", len(times) == 1)
+			h.expect("a provider that fails is asked again", err == nil || len(times[SourceProvider]) > 1)
+			times = h.runOutage(2200*time.Millisecond, event, func(Source) error { return err })
+			h.expect("an aggregator is asked within 6 s", len(times[SourceAggregator]) > 0)
+		}
+	}
+}
+
+func TestBusyAggregatorKeepsItsTurn(t *testing.T) {
+	h := newHarness(t)
+	times := h.runOutage(2700*time.Millisecond, h.Start, func(Source) error { return ErrBusy })
+	h.expect("it is asked again", len(times[SourceAggregator]) > 2)
+	h.expect("no other node is asked", h.latest.askedMemberCount == 1 && len(times) == 2)
+}
+
+func TestSilentAggregatorsSpreadTheSessionsOverTheirValidity(t *testing.T) {
+	earlyCount := 0
+	for range 200 {
+		h := newSessionHarness(t)
+		times := h.runOutage(epochDuration-2*time.Second, h.Start, func(Source) error { return nil })
+		h.expect("a validator is asked before the status expires", len(times[SourceValidatorRelay]) == 1)
+		if times[SourceValidatorRelay][0] < 10*time.Second {
+			earlyCount++
+		}
+	}
+	newHarness(t).expect("under half ask it within 10 s", earlyCount < 100)
+}
+
+// The process may exit after its first call, which has 10 s and starts the search after 1.5 s.
+func TestNewSessionReachesAValidatorWithinItsFirstCall(t *testing.T) {
+	for _, err := range []error{ErrBusy, ErrUnreachable, nil} {
+		h := newHarness(t)
+		h.IsMemberConnected = func() bool { return false }
+		times := h.runOutage(7600*time.Millisecond, h.StartAfterFailure, func(Source) error { return err })
+		h.expect("a validator's relay is asked within 6 s", times[SourceValidatorRelay][0] <= 6*time.Second)
+		h.expect("a quorum is asked", len(times[SourceValidators]) == 1)
+	}
+}
+
+func TestOutageOfAllNodesBacksOffTheDials(t *testing.T) {
+	h := newHarness(t)
+	times := h.runOutage(2*epochDuration, h.StartAfterFailure, func(Source) error { return ErrUnreachable })
+	h.expect("the provider is asked every quarter of an epoch", len(times[SourceProvider]) >= 8)
+	h.expect("the validators are asked again", len(times[SourceValidators]) >= 2)
+	for index, later := range times[SourceValidators][1:] {
+		h.expect("a backoff of half an epoch or more", later-times[SourceValidators][index] >= epochDuration/2)
+	}
+}
