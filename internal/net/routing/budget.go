@@ -75,6 +75,22 @@ func (b *Balancer) recordSlowAnswer(now time.Duration) {
 	b.budget.slowUntil = now + slowMemory
 }
 
+// recordLateHandshake notes that node has taken a request for which it was late, and so is alive.
+func (b *Balancer) recordLateHandshake(node *Node, now time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.budget.slowUntil = now + slowMemory
+	b.budget.recordSignOfLife(node, now)
+}
+
+// recordSignOfLife abandons a speculative dial to another node.
+func (d *dialBudget) recordSignOfLife(node *Node, now time.Duration) {
+	if d.isSpeculative && d.node != nil && d.node != node {
+		d.node.AbandonDial()
+	}
+	d.aliveAt, d.isSpeculative = now, false
+}
+
 // getDialTime returns when a call that began at startedAt may dial the node at index. The caller holds the mutex.
 func (b *Balancer) getDialTime(request *Request, index int, startedAt, now time.Duration, isHedge bool) (dialAt time.Duration) {
 	d := &b.budget
@@ -97,14 +113,11 @@ func (b *Balancer) getDialTime(request *Request, index int, startedAt, now time.
 }
 
 // recordDialOutcome refunds the dial if the node at index has served the call, or has cost nothing because it is down.
-// It abandons a speculative dial once another node shows life. The caller holds the mutex.
+// The caller holds the mutex.
 func (b *Balancer) recordDialOutcome(index int, now time.Duration, err error) {
 	d, node, load, code := &b.budget, b.servers[index], &b.loads[index], getErrorCode(err)
 	if err == nil || isBusy(err) {
-		if d.isSpeculative && d.node != nil && d.node != node {
-			d.node.AbandonDial()
-		}
-		d.aliveAt, d.isSpeculative = now, false
+		d.recordSignOfLife(node, now)
 	}
 	if err == nil {
 		d.refusalCount, d.fallbackAt, d.fallbackInterval = 0, 0, 0
@@ -133,7 +146,7 @@ func (b *Balancer) admitFirstAttempt(request *Request, index int, now time.Durat
 	}
 	isHedge := b.callCount > 0
 	if b.needsDial(index, now) && now >= b.getDialTime(request, index, now, now, isHedge) {
-		if isHedge || b.isFallback(index) { // The only connection of a client is free.
+		if isHedge || b.isFallback(index) || b.loads[index].isUnreachable { // The only connection of a client is free, except after an outage.
 			b.spendDial(index, now, isHedge)
 		}
 		return index

@@ -192,6 +192,9 @@ func (r *runningCall[T]) recordProgress(attempted *target, byteCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	now := ReadUptime()
+	if r.replicas != nil && attempted.isLate && attempted.byteCount == 0 {
+		r.replicas.balancer.recordLateHandshake(attempted.node, now)
+	}
 	attempted.recordProgress(byteCount, now)
 	countedBytes := attempted.byteCount
 	// Hedged attempts share the client's link, so each may be too slow although the link is not.

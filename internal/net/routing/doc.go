@@ -21,8 +21,9 @@
 //     up to 4 s while they stay silent, and 4 s later with edges, each less a random eighth; while the handshake is pending, after 4.8 to
 //     6 s. After three dials that were refused at once, the other replicas share 6 s. A dial is refunded at once if the TCP connection
 //     fails, or by any status but 429 and 503. A client's only connection, connected replicas, aggregators and validators cost nothing.
-//   - Unneeded dial: One that silence has caused is closed as soon as another node answers or names a retry time. One whose call has timed
-//     out is kept for the next call.
+//   - Unneeded dial: One that silence has caused is closed as soon as another node completes a late handshake, answers or names a retry
+//     time. One whose call has timed out is kept for the next call.
+//   - Failed dials: After two in a row, a node is not dialed for half of its outage so far, between 200 ms and 3 s, less a random half.
 //   - Slow replica: For 30 s after a late answer or a retry time, a call whose attempt still runs dials another replica only after 3 s
 //     without a sign of life, or after 6 s. No request is pipelined behind one that is 1 s late.
 //   - Order of nodes: Rendezvous hashing of each URL with a seed that the client stores. A client stays with the replica that answered it

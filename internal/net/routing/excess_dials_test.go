@@ -59,3 +59,68 @@ func TestCallReachesTheOnlyAvailableOfTwelveReplicas(t *testing.T) {
 	testutil.RequireNoError(t, readBehind(3))
 	testutil.RequireNoError(t, readBehind(11))
 }
+
+// expectHandshakes waits for the pending dials first.
+func (n *testNetwork) expectHandshakes(expectedCount int64) {
+	n.t.Helper()
+	if time.Sleep(time.Minute); n.handshakeCount.Load() != expectedCount {
+		n.t.Errorf("the session completed %d handshakes; expected %d", n.handshakeCount.Load(), expectedCount)
+	}
+}
+
+// Each node's queue of handshakes is as long as the other's, so the second dial would be served before the first request is answered.
+func TestFirstHandshakeEndsTheHedgedDial(t *testing.T) {
+	runOnLink(t, 3, link{roundTrip: time.Second, isPipelined: true}, func(n *testNetwork) {
+		n.options.RoundTrip.AddSample(600 * time.Millisecond) // The hedge starts after 1.8 s, and the first dial ends after 2 to 2.4 s.
+		n.read(1)
+		if connectionCount, _ := n.countTraffic(); connectionCount != 2 {
+			t.Errorf("the session started %d dials; expected its first and a hedge", connectionCount)
+		}
+		n.expectHandshakes(1)
+	})
+}
+
+func TestRetryTimeEndsTheHedgedDial(t *testing.T) {
+	runOnLink(t, 3, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.read(10)
+		n.replicas[0].status.Store(statusBusy)
+		n.changeLink(func(l *link) { l.roundTrip = time.Second })
+		time.AfterFunc(time.Second, func() { n.changeLink(func(l *link) { l.roundTrip = time.Millisecond }) })
+		time.AfterFunc(2*time.Second, func() { n.replicas[0].status.Store(http.StatusOK) })
+		n.read(1)
+		n.expectHandshakes(1)
+	})
+}
+
+func TestBusyEdgeCausesNoDialInAnOutageOfTwentySeconds(t *testing.T) {
+	runOnLink(t, 6, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 3 // indexed like n.replicas
+		n.read(1)
+		n.replicas[0].status.Store(statusBusy)
+		time.AfterFunc(minEdgeBusyLimit-2*time.Second, func() { n.replicas[0].status.Store(http.StatusOK) })
+		n.startReads(30, time.Second, func(time.Duration, error) {})
+		n.expectHandshakes(1)
+	})
+}
+
+func TestOutageOfEveryNodeCausesFewDialsOfServers(t *testing.T) {
+	runOnLink(t, 7, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		const edgeCount, maxDialCount = 2, 20
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), edgeCount // indexed like n.replicas
+		for _, replica := range n.replicas {
+			replica.status.Store(statusKilled)
+		}
+		n.startReads(60, time.Second, func(time.Duration, error) {})
+		var dialCount int64
+		for _, server := range n.replicas[edgeCount:] {
+			dialCount += server.connectionCount.Load()
+		}
+		if dialCount > maxDialCount {
+			t.Errorf("the servers got %d dials in a minute; expected at most %d", dialCount, maxDialCount)
+		}
+		n.replicas[1].status.Store(http.StatusOK)
+		if duration := n.read(1); duration > 4*time.Second {
+			t.Errorf("the first read after an edge's return took %v; expected at most 4s", duration)
+		}
+	})
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -103,17 +104,19 @@ func (n *testNetwork) changeLink(change func(*link)) link {
 	return n.link
 }
 
-func (n *testNetwork) sleepRoundTrip() link {
+func (n *testNetwork) sleepRoundTrip() link { return n.awaitRoundTrip(context.Background()) }
+
+func (n *testNetwork) awaitRoundTrip(ctx context.Context) link {
 	var jitter time.Duration
 	current := n.changeLink(func(l *link) { jitter = time.Duration(l.random.Int64N(int64(l.roundTrip / 5))) })
-	time.Sleep(current.roundTrip + jitter)
+	_ = wait.Sleep(ctx, current.roundTrip+jitter)
 	return current
 }
 
 func (n *testNetwork) connect(ctx context.Context, replica *testReplica) (net.Conn, error) {
 	replica.connectionCount.Add(1)
 	for index := range handshakeRoundTrips {
-		if n.sleepRoundTrip(); replica.status.Load() == statusKilled || ctx.Err() != nil {
+		if n.awaitRoundTrip(ctx); replica.status.Load() == statusKilled || ctx.Err() != nil {
 			return nil, net.ErrClosed
 		} else if index == 0 {
 			n.handshakeCount.Add(1)
@@ -128,6 +131,11 @@ func (n *testNetwork) connect(ctx context.Context, replica *testReplica) (net.Co
 	return client, nil
 }
 
+func writeBusyResponse(connection net.Conn) {
+	body := framing.EncodeRefusal("busy", testRetryAfter)
+	_, _ = fmt.Fprintf(connection, "HTTP/1.1 429 Status\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+}
+
 func (n *testNetwork) servePipeline(replica *testReplica, connection net.Conn) {
 	defer connection.Close()
 	for reader := bufio.NewReader(connection); ; replica.requestCount.Add(1) {
@@ -135,7 +143,10 @@ func (n *testNetwork) servePipeline(replica *testReplica, connection net.Conn) {
 			return
 		}
 		go func() {
-			n.sleepRoundTrip()
+			if n.sleepRoundTrip(); replica.status.Load() == statusBusy {
+				writeBusyResponse(connection)
+				return
+			}
 			_, _ = io.WriteString(connection, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n")
 		}()
 	}
@@ -157,8 +168,7 @@ func (n *testNetwork) serveConnection(replica *testReplica, connection net.Conn)
 			continue
 		}
 		if status == statusBusy {
-			body := framing.EncodeRefusal("busy", testRetryAfter)
-			_, _ = fmt.Fprintf(connection, "HTTP/1.1 429 Status\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+			writeBusyResponse(connection)
 			continue
 		}
 		_, err = fmt.Fprintf(connection, "HTTP/1.1 %d Status\r\nContent-Length: %d\r\n\r\n", status, current.responseBytes)

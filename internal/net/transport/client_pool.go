@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"time"
@@ -24,8 +25,8 @@ const (
 	queueMargin    = 100 * time.Millisecond
 )
 
-// maxDialBackoff bounds the time after a failed dial in which calls fail without another.
-const maxDialBackoff = time.Second
+// After a failed dial, calls fail without another for a time within these bounds, less a random half. An outage ends after maxDialGap without a dial.
+const minDialBackoff, maxDialBackoff, maxDialGap = 200 * time.Millisecond, 3 * time.Second, 15 * time.Second
 
 // connPool lends HTTP connections. A call that finds none idle takes the first
 // that another call releases or that a dial opens.
@@ -293,13 +294,15 @@ func (p *connPool) dial(ctx context.Context, cancel context.CancelFunc) {
 
 // The caller of each method below holds the mutex.
 
-// recordDial backs off for a quarter of the outage so far. Each call's own backoff would multiply the dials by their number.
+// recordDial backs off for up to half of the outage so far. Each call's own backoff would multiply the dials by their number.
 func (p *connPool) recordDial(err error) {
 	now := time.Now()
-	if p.dialErr == nil {
-		p.outageTime = now
+	if p.dialErr == nil || now.Sub(p.redialTime) > maxDialGap {
+		p.dialErr, p.outageTime, p.redialTime = err, now, now // One failure may be an accident.
+		return
 	}
-	p.dialErr, p.redialTime = err, now.Add(min(now.Sub(p.outageTime)/4, maxDialBackoff))
+	backoff := min(max(now.Sub(p.outageTime)/2, minDialBackoff), maxDialBackoff)
+	p.dialErr, p.redialTime = err, now.Add(backoff-rand.N(backoff/2))
 }
 
 func (p *connPool) popIdleConn() (conn *httpConn) {

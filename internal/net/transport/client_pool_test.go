@@ -76,7 +76,7 @@ func TestFailedDialDelaysTheNextForAllCalls(t *testing.T) {
 		for pool.acquireConn(t.Context(), nil).err != nil {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if elapsed := time.Since(start); dialCount > 50 || elapsed > outageDuration+maxDialBackoff {
+		if elapsed := time.Since(start); dialCount > 30 || elapsed > outageDuration+maxDialBackoff {
 			t.Errorf("2,000 calls caused %d dials, and the pool connected after %s", dialCount, elapsed)
 		}
 	})
