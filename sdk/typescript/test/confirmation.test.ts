@@ -441,7 +441,9 @@ test("a confirmation that names an unknown configuration makes the client ask th
 
 test("a waiting call's report is decided once two members are late", (context) =>
   runInVirtualTime(context, async () => {
-    const { confirmer, network } = assembleClient(waitForAbort);
+    const { confirmer, network } = assembleClient((request) =>
+      request.url.endsWith("/violation") ? failRequest() : waitForAbort(request),
+    );
     const checkpoint = { size: 1, root: "01".repeat(32), signature: "02".repeat(64) };
     confirmer.addView({ log: network.log.id, checkpoint, receipts: [], onEnd: () => undefined, isAwaited: true }, []);
     await sleep(2900);

@@ -13,6 +13,7 @@ import { computeHead, isSameHead, TreeHead } from "../protocol/merkle.js";
 import { MAX_VIEWS } from "../protocol/receipt.js";
 import { type Context, reportError } from "./context.js";
 import type { Network } from "./network.js";
+import { PAUSE_PROBE_INTERVAL_MS } from "./read-pause.js";
 import { Report } from "./report.js";
 import { Reporter } from "./reporter.js";
 import { UnconfirmedError } from "./results.js";
@@ -71,6 +72,9 @@ function dropReports(view: PendingView): void {
   view.reports = [];
 }
 
+/** Returns the time by which `view` is reported even if no call waits for it. */
+const getRelayDeadline = ({ receivedAt }: PendingView) => receivedAt + REPORT_DELAY_MS + MAX_JITTER_MS;
+
 const hasOpenReport = ({ reports }: PendingView) => reports?.some(({ isOpen }) => isOpen);
 
 /** Takes each unconfirmed view to the provider, the aggregators and the validators, until one of them decides it. */
@@ -95,7 +99,7 @@ export class Confirmer {
       onAttemptEnd: (reports, hasAllFailed) => {
         // A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
         const view = hasAllFailed && reports.find(({ isOpen }) => isOpen)?.view;
-        if (view) runDetached(queryProvider(network, view).then((isConfirmed) => isConfirmed && this.confirmViews(view)));
+        if (view) runDetached(this.#queryProvider(view).then((isConfirmed) => isConfirmed && this.confirmViews(view)));
         this.#startDueQueries();
       },
     });
@@ -178,11 +182,33 @@ export class Confirmer {
       const timeoutMs = Math.min(250 * 2 ** count, MAX_RETRY_DELAY_MS);
       if (await isFulfilled(scope.run((delay) => this.changes.waitUntil(delay, isConfirmed), { timeoutMs }))) return;
       scope.signal.throwIfAborted();
-      if (await scope.wait(queryProvider(network, view.checkpoint))) this.confirmViews(view.checkpoint);
+      if (await scope.wait(this.#queryProvider(view.checkpoint))) this.confirmViews(view.checkpoint);
       else if (count > (view.reports?.[0]?.isViewLacked ? 2 : 1) && !(count & (count - 1)) && !hasOpenReport(view)) this.#openReports(view);
       // A later view may have replaced it.
       if (this.isConfirmed(view.checkpoint)) this.#endView(view, "confirmed");
     }
+  }
+
+  /** Whether a read under "require" must call {@link waitForReads}. */
+  get areReadsPaused(): boolean {
+    return this.reporter.areReadsPaused || this.#getPauseMs() > 0;
+  }
+
+  /** Returns when reads under "require" may start. During a pause after a slow report, it probes the provider. */
+  async waitForReads(scope: Scope): Promise<void> {
+    const { changes, pause } = this.reporter;
+    while (this.areReadsPaused) {
+      const pauseMs = this.#getPauseMs();
+      const view = pauseMs > 0 && pause.takeProbe();
+      if (view) runDetached(this.#queryProvider(view));
+      const timeoutMs = Math.ceil(Math.min(pauseMs || Infinity, PAUSE_PROBE_INTERVAL_MS));
+      await isFulfilled(scope.run((delay) => changes.waitUntil(delay, () => !this.areReadsPaused), { timeoutMs }));
+      scope.signal.throwIfAborted();
+    }
+  }
+
+  #getPauseMs(): number {
+    return this.reporter.pause.getRemainingMs(this.context.network.log.id);
   }
 
   /** Forgets the ended views under `heads`, whose receipts a covered attestation has offered. */
@@ -215,7 +241,7 @@ export class Confirmer {
         runDetached(this.#askAggregators(view, view.reportAt));
         continue;
       }
-      this.reporter.limitAttempt(view.reportAt, view.isRequired ?? false);
+      this.reporter.limitAttempt(view.reportAt, view.isRequired ?? false, getRelayDeadline(view));
       if (view.step === "idle" && now >= view.providerAt) {
         view.step = "provider";
         runDetached(this.#askProvider(view));
@@ -225,8 +251,14 @@ export class Confirmer {
     if (wakeAt < Infinity) this.#timer = setTimeout(() => this.#startDueQueries(), Math.ceil(wakeAt - now));
   }
 
+  async #queryProvider(head: TreeHead): Promise<boolean> {
+    const isConfirmed = await queryProvider(this.context.network, head);
+    if (isConfirmed) this.reporter.recordProviderConfirmation();
+    return isConfirmed;
+  }
+
   async #askProvider(view: PendingView): Promise<void> {
-    if (await queryProvider(this.context.network, view.checkpoint)) return this.confirmViews(view.checkpoint);
+    if (await this.#queryProvider(view.checkpoint)) return this.confirmViews(view.checkpoint);
     view.reportAt = Math.min(view.reportAt, performance.now());
     this.#startDueQueries();
   }
@@ -267,6 +299,7 @@ export class Confirmer {
     const unreported = view.receipts.filter(({ reportedSequence }) => reportedSequence !== cosigners.sequence);
     const chunks = unreported.length > 0 ? splitIntoChunks(unreported, MAX_UPLOADED_RECEIPTS) : [[]];
     const reports = chunks.map((receipts) => new Report(cosigners, view.checkpoint, receipts, view.isAwaited, view.isRequired));
+    if (performance.now() < view.receivedAt + REPORT_DELAY_MS) for (const report of reports) report.relayUntil = getRelayDeadline(view);
     dropReports(view);
     view.reports = reports;
     this.reporter.addReports(reports);

@@ -119,7 +119,7 @@ export class Exchanger {
     prepare: (views: View[], log: Log) => Exchange<Response>,
   ): Promise<ExchangeResult<Response>> {
     return retryIfReconfigured(async () => {
-      if (call.policy === "require" && !call.isWrite && this.confirmer.reporter.areReadsPaused) await this.#waitForReports(call.scope);
+      if (call.policy === "require" && !call.isWrite && this.confirmer.areReadsPaused) await this.#waitForReports(call.scope);
       // A call that waits for its confirmation holds no slot.
       const startInSlot = () => this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
       const isVersionRead = call.isWrite && (responseCodec as Codec<unknown>) === ReadResponse;
@@ -129,16 +129,13 @@ export class Exchanger {
   }
 
   async #waitForReports(scope: Scope): Promise<void> {
-    const { reporter } = this.confirmer;
     await this.loadSession(scope);
-    await reporter.changes
-      .waitUntil(scope, () => !reporter.areReadsPaused)
-      .catch((error: unknown) => {
-        if (!hasCode(error, "unavailable")) throw error;
-        throw new UnconfirmedError("unconfirmed", "reads pause because an earlier response is not confirmed", {
-          cause: error,
-        });
+    await this.confirmer.waitForReads(scope).catch((error: unknown) => {
+      if (!hasCode(error, "unavailable")) throw error;
+      throw new UnconfirmedError("unconfirmed", "reads pause because an earlier response is not confirmed", {
+        cause: error,
       });
+    });
   }
 
   #isUsable(session: Session): boolean {
@@ -224,6 +221,7 @@ export class Exchanger {
             requestsConfirmation,
           ),
         };
+      confirmer.reporter.recordProviderConfirmation();
       confirmer.confirmViews(checkpoint, prefixes);
       onEnd();
       return result;

@@ -20,11 +20,17 @@ export class Report {
   readonly finished = new Set<number>();
   /** The members that were asked since all last were. */
   readonly round = new Set<number>();
+  /** The members that were late, or failed without a status, as a full one does. */
+  readonly overloaded = new Set<number>();
+  /** Ends the requests, and so their dials, once no answer could add anything. */
+  readonly settled = new AbortController();
   hasEvidence = false;
   /** Ends the repeats. Answers in flight still count as confirmations and as evidence. */
   isDropped = false;
   /** When the view was due. Only its first report has that time. */
   dueAt = Infinity;
+  /** When the report leaves at the latest, whatever the provider does with its query for violation notices. */
+  relayUntil = 0;
 
   /** `isAwaited` says that a call waits for the view, and `isRequired` that one has the policy "require". */
   constructor(
@@ -65,10 +71,11 @@ export class Report {
     return this.hasHonestMember(this.unmatched) && this.hasQuorum;
   }
 
-  /** Whether calls need wait for no further member. One member alone could withhold a confirmation. */
+  /** Whether calls need wait for no further member. One member alone could withhold a confirmation, but evidence ends the cosigning. */
   get isDecided(): boolean {
     return (
       this.isConfirmed ||
+      this.hasEvidence ||
       this.isViewLacked ||
       this.#hasAskedAll ||
       [this.conflicting, this.awaited].some((set) => this.hasHonestMember(set))
@@ -79,7 +86,7 @@ export class Report {
   get isOpen(): boolean {
     const { group, quorum } = this.cosigners;
     const possibleCount = group.filter((_, member) => this.cosigning.has(member) || !this.finished.has(member)).length;
-    const mayBeConfirmed = this.isRequired && this.cosigning.size > 0 && possibleCount >= quorum;
+    const mayBeConfirmed = this.isRequired && !this.hasEvidence && this.cosigning.size > 0 && possibleCount >= quorum;
     return !this.isDropped && !this.isConfirmed && (!this.isDelivered || (this.isAwaited && !this.isDecided) || mayBeConfirmed);
   }
 
@@ -114,6 +121,12 @@ export class Report {
       this.answered.add(sender);
       this.awaited.add(sender);
     }
+  }
+
+  /** Records the violation notices of `members`, which count as their acknowledgments of a matched view. */
+  addNotices(members: Set<number>): void {
+    for (const member of members) [this.signed, this.keeping].forEach((set) => set.add(member));
+    this.hasEvidence = true;
   }
 
   #encodeReceipts(): Uint8Array[] {

@@ -2,8 +2,12 @@ import { Condition } from "../concurrency/condition.js";
 import { runDetached } from "../concurrency/scope.js";
 import { MAX_UPLOADED_RECEIPTS } from "../protocol/attestation.js";
 import { getElement, isFulfilled } from "../protocol/check.js";
+import { decode, encode } from "../protocol/codec.js";
+import { ViolationNotices } from "../protocol/confirmation.js";
+import { Checkpoint } from "../protocol/log.js";
 import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
 import type { Network } from "./network.js";
+import { ReadPause } from "./read-pause.js";
 import type { Report } from "./report.js";
 
 /** After these, an attempt is late, and the next member is asked. They do not depend on measured round trips, which the provider can inflate. */
@@ -25,6 +29,10 @@ const REQUEST_TIMEOUT_MS = 10_000;
 /** Once every member has failed, the delay between attempts doubles between these with each further round. */
 const FIRST_REPEAT_DELAY_MS = 250;
 const MAX_REPEAT_DELAY_MS = 4000;
+/** Under "require", an attempt waits for one to three such delays once f + 1 members are overloaded. Further dials would prolong that. */
+const OVERLOAD_DELAY_MS = 1000;
+/** A query for violation notices is late after DEADLINE_MARGIN_MS, and ends after this. A late answer still saves a handshake. */
+const NOTICE_TIMEOUT_MS = 1000;
 /** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
 const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
 /** The time without an acknowledged report, or of a call's retries, after which reads under "require" pause. */
@@ -56,6 +64,7 @@ export class Reporter {
   readonly changes = new Condition();
   /** The calls that wait for a confirmation after their steps. They notice when confirmations are back. */
   readonly retries = new Set<{ startedAt: number }>();
+  readonly pause = new ReadPause();
   /** In the order of their next attempts. */
   #reports: Report[] = [];
   /** The reports of the attempt that is in flight and not late. */
@@ -71,6 +80,10 @@ export class Reporter {
   /** When the first of the reports was opened, or the latest one acknowledged. */
   #waitingSince = 0;
   #isClosing = false;
+  /** The attempt in flight asks the provider for violation notices. */
+  #isRelayed = false;
+  /** Such an attempt has left a report open, and the provider has confirmed nothing since. */
+  #hasRelayFailed = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(
@@ -94,6 +107,13 @@ export class Reporter {
     );
   }
 
+  /** Ends what the provider's failures have started. */
+  recordProviderConfirmation(): void {
+    this.#hasRelayFailed = false;
+    this.pause.lift();
+    this.changes.notifyAll();
+  }
+
   /** Sends `reports` as soon as no attempt is in flight. */
   addReports(reports: Report[]): void {
     if (this.#reports.length === 0) [this.#waitingSince, this.#failureCount, this.#stayUntil] = [performance.now(), 0, 0];
@@ -102,9 +122,10 @@ export class Reporter {
     if (!this.#stayUntil) queueMicrotask(() => this.#startAttempt());
   }
 
-  /** Makes the attempt in flight late before it has kept a view that is due at `dueAt` waiting for long. */
-  limitAttempt(dueAt: number, isRequired: boolean): void {
-    const lateAt = this.#attempt ? dueAt + getShareMs(getElement(this.#attempt, 0), isRequired) : Infinity;
+  /** Makes the attempt in flight late before it has kept a view that is due at `dueAt` waiting for long, or a relayed one beyond `relayUntil`. */
+  limitAttempt(dueAt: number, isRequired: boolean, relayUntil: number): void {
+    if (!this.#attempt) return;
+    const lateAt = Math.min(dueAt + getShareMs(getElement(this.#attempt, 0), isRequired), this.#isRelayed ? relayUntil : Infinity);
     if (lateAt < this.#lateAt) this.#setLateTime(lateAt);
   }
 
@@ -131,6 +152,9 @@ export class Reporter {
     this.changes.notifyAll();
     const first = this.#reports[0];
     if (!first) return;
+    const isDue = ({ round, relayUntil }: Report) => round.size > 0 || performance.now() >= relayUntil;
+    this.#isRelayed = !this.#hasRelayFailed && !this.#isClosing && !this.#reports.some(isDue);
+    if (this.#isRelayed) return this.#startRelayedAttempt([...this.#reports]);
     const order = network.nodes.orderEndpoints(group).map((endpoint) => group.indexOf(endpoint));
     if (first.round.size === group.length) first.round.clear();
     while (!this.#stayUntil && first.round.has(getElement(order, this.#rank % group.length))) this.#rank++;
@@ -143,7 +167,8 @@ export class Reporter {
     // Reports that keep failing must not hold up the others.
     [this.#attempt, this.#reports] = [attempt, [...this.#reports.filter((report) => !attempt.includes(report)), ...attempt]];
     this.#markLate = () => {
-      for (const report of attempt) if (!report.finished.has(member)) [report.awaited, report.finished].forEach((set) => set.add(member));
+      for (const report of attempt)
+        if (!report.finished.has(member)) [report.awaited, report.finished, report.overloaded].forEach((set) => set.add(member));
       this.#endAttempt(attempt);
     };
     const timeoutMs = attempt.every(({ isRequired }) => isRequired) ? REQUIRED_ATTEMPT_TIMEOUT_MS : ATTEMPT_TIMEOUT_MS;
@@ -151,11 +176,60 @@ export class Reporter {
     const deadline = Math.max(Math.min(...attempt.map((report) => getDeadline(report, member))), now + MIN_ATTEMPT_MS);
     this.#setLateTime(Math.min(now + timeoutMs + receiptCount * UPLOAD_MS_PER_RECEIPT, deadline, this.#stayUntil || Infinity));
     this.listener.onAttemptStart();
+    // The members may be slow because a failure of the relay has sent them every session.
+    if (this.#failureCount > 0 && !this.#isClosing) runDetached(this.#queryNotices(attempt));
+    const slowAt = now + READ_PAUSE_DELAY_MS + receiptCount * UPLOAD_MS_PER_RECEIPT;
+    const onClosed = (report: Report, sender: number) => {
+      // A late member has its connection, and the next one may not.
+      if (this.#attempt !== attempt) this.#rank = order.indexOf(sender);
+      if (report.isRequired && performance.now() > slowAt)
+        this.pause.start(report.cosigners.log.id, report.view, performance.now() - slowAt);
+    };
     const requests = attempt.flatMap((report) => {
       report.round.add(member);
-      return (this.#isClosing ? order : [member]).map((target) => this.#sendReport(report, target, target === member));
+      return (this.#isClosing ? order : [member]).map((target) => this.#sendReport(report, target, target === member, onClosed));
     });
     runDetached(Promise.all(requests).then((areBusy) => this.#endAttempt(attempt, areBusy.includes(true) ? this.#lateAt : 0)));
+  }
+
+  /** Evidence ends the cosigning for all sessions at once, so each first asks its provider whether its views need a report. */
+  #startRelayedAttempt(attempt: Report[]): void {
+    const end = () => {
+      if (this.#attempt !== attempt) return;
+      [this.#attempt, this.#hasRelayFailed] = [undefined, attempt.some(({ isOpen }) => isOpen)];
+      this.listener.onAttemptEnd(attempt, false);
+      this.#startAttempt();
+    };
+    [this.#attempt, this.#markLate] = [attempt, end];
+    this.#setLateTime(Math.min(performance.now() + DEADLINE_MARGIN_MS, ...attempt.map(({ relayUntil }) => relayUntil)));
+    this.listener.onAttemptStart();
+    runDetached(this.#queryNotices(attempt).then(end));
+  }
+
+  /** Asks once for each view of `reports`. Replaced members may all be faulty, so their notices need a recent status. */
+  async #queryNotices(reports: Report[]): Promise<void> {
+    const { network } = this;
+    const queryView = async ({ cosigners, view }: Report) => {
+      const response = await network.callRelay(network.scope, "/v1/relay/violation", encode(Checkpoint, view), NOTICE_TIMEOUT_MS);
+      const members = await cosigners.verifyViolationNotices(view, decode(ViolationNotices, response));
+      await network.waitForRecentStatus(network.scope);
+      if (cosigners.log.id !== network.log.id || !network.findTrustedConfiguration(cosigners.sequence)) return;
+      this.#hasRelayFailed = false;
+      for (const report of reports.filter((other) => other.view === view)) {
+        report.addNotices(members);
+        this.#recordAnswer(report);
+      }
+      this.changes.notifyAll();
+    };
+    await Promise.allSettled(
+      reports.filter(({ view }, index) => reports.findIndex((other) => other.view === view) === index).map(queryView),
+    );
+  }
+
+  #recordAnswer(report: Report): void {
+    if (report.hasHonestMember(report.signed)) this.#waitingSince = performance.now();
+    if (report.isConfirmed || (report.hasEvidence && report.isDelivered)) report.settled.abort();
+    this.listener.onAnswer(report);
   }
 
   #setTimer(callback: () => void, delayMs: number): void {
@@ -166,19 +240,28 @@ export class Reporter {
   }
 
   /** Reports whether the member is overloaded, or its peers are and lack the view. */
-  async #sendReport(report: Report, member: number, needsForwarding: boolean): Promise<boolean> {
+  async #sendReport(
+    report: Report,
+    member: number,
+    needsForwarding: boolean,
+    onClosed: (report: Report, sender: number) => void,
+  ): Promise<boolean> {
     const { nodes, scope } = this.network;
     const endpoint = getElement(report.cosigners.group, member);
     const response = scope.run((limited) => nodes.callNode(limited, endpoint, "/v1/report", report.encodeRequest(needsForwarding)), {
       timeoutMs: REQUEST_TIMEOUT_MS,
+      signal: report.settled.signal,
     });
+    const status = await response.then(() => undefined, getHttpStatus);
+    const isOpen = () => report.isOpen;
+    const wasOpen = isOpen();
     const isAnswered = await isFulfilled(response.then((encoded) => report.addAnswer(member, encoded)));
     report.finished.add(member);
-    if (isAnswered && report.hasHonestMember(report.signed)) this.#waitingSince = performance.now();
-    if (isAnswered) this.listener.onAnswer(report);
+    if (status === 0) report.overloaded.add(member);
+    if (isAnswered && wasOpen && !isOpen()) onClosed(report, member);
+    if (isAnswered) this.#recordAnswer(report);
     this.changes.notifyAll();
-    const isOverloaded = (await response.then(() => 0, getHttpStatus)) === OVERLOADED_STATUS;
-    return isOverloaded || (isAnswered && report.unmatched.size > 0 && !report.hasEvidence && !report.isDelivered);
+    return status === OVERLOADED_STATUS || (isAnswered && report.unmatched.size > 0 && !report.hasEvidence && !report.isDelivered);
   }
 
   /** Selects the next member if `attempt` has left a report open, unless a busy one has time until `busyUntil`. A call that waits for the first answers waits for no backoff. */
@@ -194,11 +277,20 @@ export class Reporter {
     const doublingCount = Math.floor(this.#failureCount / getElement(attempt, 0).cosigners.group.length) - 1;
     const isCallWaiting = this.#reports.some((report) => report.isOpen && report.isAwaited && !report.isDecided);
     const delayMs = Math.min(FIRST_REPEAT_DELAY_MS * 2 ** Math.max(doublingCount, 0), MAX_REPEAT_DELAY_MS);
-    const needsBackoff = stays || (hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing));
+    const first = getElement(attempt, 0);
+    const isOverloaded =
+      hasFailed &&
+      !isCallWaiting &&
+      first.isRequired &&
+      first.signed.size === 0 &&
+      first.hasHonestMember(first.overloaded) &&
+      !this.#isClosing;
+    const needsBackoff = stays || isOverloaded || (hasFailed && !isCallWaiting && (doublingCount >= 0 || this.#isClosing));
     clearTimeout(this.#timer);
     this.#attempt = undefined;
     if (this.network.scope.signal.aborted) return;
-    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), stays ? busyDelayMs : (delayMs * (1 + Math.random())) / 2);
+    const backoffMs = isOverloaded ? OVERLOAD_DELAY_MS * (1 + 2 * Math.random()) : (delayMs * (1 + Math.random())) / 2;
+    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), stays ? busyDelayMs : backoffMs);
     this.changes.notifyAll();
     this.listener.onAttemptEnd(attempt, doublingCount >= 0);
     if (!needsBackoff) this.#startAttempt();

@@ -82,6 +82,9 @@ export type ReportAcknowledgment = Infer<typeof ReportAcknowledgment>;
 /** The acknowledgments of the member that received a report and of its peers, and that member's evidence. */
 export const ReportAnswer = struct({ acknowledgments: list(ReportAcknowledgment, MAX_GROUP_SIZE), evidence: optional(Evidence) });
 
+/** The response of `/v1/relay/violation`. Each member signs that it knows of evidence against the log, and that its log contains the view. */
+export const ViolationNotices = list(struct({ member: uint, signature }), MAX_GROUP_SIZE);
+
 /** The response of `/v1/relay/boundary`. `path` leads from the client's nonce to the root that each member signs. */
 export const RelayedBoundaries = struct({
   path: BatchPath,
@@ -135,6 +138,16 @@ export class Cosigners {
     if (status === "matched") return this.#verifyStatement(member, signature, "view-answer", ...parts);
     const receiptsHash = hashBytes(encode(EncodedReceipts, receipts));
     return this.#verifyStatement(member, signature, "report-answer", ...parts, receiptsHash, encode(bool, keepsReceipts));
+  }
+
+  /** Returns the signers of `notices`, which must be a quorum. */
+  async verifyViolationNotices(view: TreeHead, notices: Infer<typeof ViolationNotices>): Promise<Set<number>> {
+    const members = new Set(notices.map(({ member }) => member));
+    check(members.size >= this.quorum, `violation notices are not from ${this.quorum} distinct members`);
+    await Promise.all(
+      notices.map(({ member, signature }) => this.#verifyStatement(member, signature, "violation", encode(TreeHead, view))),
+    );
+    return members;
   }
 
   /** Checks that `member` has signed the claims of the response for the request. */
