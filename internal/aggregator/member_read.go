@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/receipt"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -56,8 +57,19 @@ func (a *memberReader) handleRead(ctx context.Context, request *protocol.MemberR
 			response.Claims[index], response.Records[index] = protocol.RecordClaim{Kind: protocol.ClaimUnavailable}, protocol.MemberRecord{}
 		}
 	}
+	inbound.SetSharedValues(ctx, a.listSharedValues(response.Records))
 	response.Signature = membership.SignMemberRead(request, response.Claims, a.node.Key)
 	return response, nil
+}
+
+func (a *memberReader) listSharedValues(records []protocol.MemberRecord) (values []inbound.SharedValue) {
+	for _, record := range records {
+		if len(record.Value) > directory.MaxInlineValueBytes {
+			hash := record.Record.ValueHash
+			values = append(values, inbound.SharedValue{Bytes: record.Value, Hash: hash, Open: func() (inbound.ValueFile, error) { return a.log.OpenBlob(hash) }})
+		}
+	}
+	return values
 }
 
 // readRecord omits a value that is missing or exceeds valueBudget. The client then asks another member.

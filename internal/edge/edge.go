@@ -43,7 +43,7 @@ var (
 
 // Config is the configuration of one edge.
 type Config struct {
-	// KeyFile is only the edge's TLS identity, and DataDirectory holds only a lock.
+	// KeyFile is only the edge's TLS identity, and DataDirectory holds only a lock and the temporary files of slow downloads.
 	node.Config `yaml:",inline"`
 	// Generation selects the log: 0 is the one in the genesis file.
 	Generation uint64 `yaml:"generation,omitempty"`

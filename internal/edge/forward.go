@@ -4,6 +4,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 const (
@@ -65,7 +66,21 @@ func (e *edge) forwardCall(call *inbound.Call, route string) {
 			return
 		}
 		e.metrics.forwardedCalls.WithLabelValues(route, "answered").Inc()
+		call.ListSharedValues = func() []inbound.SharedValue { return listSharedValues(route, response) }
 		call.Respond(response)
 		transport.RecycleResponse(response)
 	})
+}
+
+// listSharedValues returns the values in the response to a read. It hashes them itself, so that one faulty server spoils no other's response.
+func listSharedValues(route string, encoded []byte) (values []inbound.SharedValue) {
+	var response protocol.ReadResponse
+	message := map[string]wire.Message{protocol.RouteRead: &response, protocol.RouteConfirmedRead: &protocol.ConfirmedResponse{Receipt: &response}}[route]
+	if message == nil || wire.DecodeShared(encoded, message) != nil {
+		return nil
+	}
+	for _, result := range response.Results {
+		values = append(values, inbound.SharedValue{Bytes: result.Value, Hash: protocol.HashBytes(result.Value)})
+	}
+	return values
 }

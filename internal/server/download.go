@@ -151,5 +151,14 @@ func (r *replica) sendDownload(d *download) {
 		}
 		answer.response.Results[index].Value = answer.lookups[index].Value
 	}
+	d.call.ListSharedValues = func() (values []inbound.SharedValue) {
+		for index := range answer.lookups {
+			if lookup := &answer.lookups[index]; len(lookup.Value) > 0 {
+				hash := lookup.Proof.Record.ValueHash
+				values = append(values, inbound.SharedValue{Bytes: lookup.Value, Hash: hash, Open: func() (inbound.ValueFile, error) { return r.store.OpenBlob(hash) }})
+			}
+		}
+		return values
+	}
 	d.call.Respond(append(wire.Append(make([]byte, 0, d.valueBytes+len(d.suffix)+len(answer.lookups)<<12), &answer.response), d.suffix...))
 }

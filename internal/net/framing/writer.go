@@ -1,7 +1,9 @@
 package framing
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -129,12 +131,7 @@ func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Durat
 	defer w.setConn(nil)
 	heartbeat := time.NewTicker(heartbeatInterval)
 	defer heartbeat.Stop()
-	writeWithTimeout := func(socket net.Conn, data []byte) (int, error) {
-		if err := socket.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
-			return 0, err
-		}
-		return socket.Write(data)
-	}
+	writeWithTimeout := newTimedWrite(timeout)
 	for {
 		select {
 		case <-ctx.Done():
@@ -159,6 +156,35 @@ func (w *FrameWriter) Run(ctx context.Context, conn net.Conn, timeout time.Durat
 			time.Sleep(w.flushInterval)
 		}
 	}
+}
+
+func newTimedWrite(timeout time.Duration) func(net.Conn, []byte) (int, error) {
+	return func(socket net.Conn, data []byte) (int, error) {
+		if err := socket.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
+			return 0, err
+		}
+		return socket.Write(data)
+	}
+}
+
+// WriteFrameFrom writes a frame whose payload of header.PayloadBytes it reads meanwhile. The queued frames wait for it.
+// conn and timeout are those of Run. A failure closes conn, because no frame may follow a partial one.
+func (w *FrameWriter) WriteFrameFrom(conn net.Conn, header FrameHeader, payload io.Reader, timeout time.Duration) (err error) {
+	w.writing.Lock()
+	defer w.writing.Unlock()
+	encoded, chunk := header.Encode(), chunkPool.Get().(*[ChunkBytes]byte)
+	defer chunkPool.Put(chunk)
+	frame, write := io.MultiReader(bytes.NewReader(encoded[:]), payload), newTimedWrite(timeout)
+	for remainingBytes := len(encoded) + int(header.PayloadBytes); remainingBytes > 0 && err == nil; remainingBytes -= ChunkBytes {
+		part := chunk[:min(remainingBytes, ChunkBytes)]
+		if _, err = io.ReadFull(frame, part); err == nil {
+			w.hasUnsent, err = writeGathered(conn, part, write)
+		}
+	}
+	if err != nil {
+		_ = conn.Close() // err has the cause.
+	}
+	return err
 }
 
 // getHeartbeatDelay aligns the heartbeats between nodes with the wall clock, so that those of all connections share one wake-up.

@@ -205,13 +205,21 @@ func (c *Call) releaseRequestBytes() {
 // AdmitResponse returns the CodeOverloaded error with which Respond would now refuse a response of size bytes.
 // A handler calls it before it builds a large response.
 func (c *Call) AdmitResponse(size int) error {
-	server, backlog := c.conn.server, c.conn.getBacklogBytes()
+	if c.conn.canSpool(size) && c.conn.server.spool.hasFreeDescriptor() {
+		return nil
+	}
+	return c.conn.admitToMemory(size)
+}
+
+// admitToMemory is AdmitResponse for a response that is not spooled.
+func (c *serverConn) admitToMemory(size int) error {
+	server, backlog := c.server, c.getBacklogBytes()
 	unsent := backlog + int64(size)
-	limit := c.conn.getLimit(server.options.MaxResponseBytes)
+	limit := c.getLimit(server.options.MaxResponseBytes)
 	if unsent <= moderateBacklogBytes {
 		limit += limit / reserveDivisor
 	}
-	if backlog >= framing.MaxQueuedBytes || (unsent > framing.SmallMessageBytes && c.conn.isResponseLimitReached(limit)) {
+	if backlog >= framing.MaxQueuedBytes || (unsent > framing.SmallMessageBytes && c.isResponseLimitReached(limit)) {
 		return server.recordOverload(errResponseBacklog)
 	}
 	return nil

@@ -27,6 +27,8 @@ type Call struct {
 	Request []byte
 	// WrapResponse, if the handler sets it, replaces the argument of Respond.
 	WrapResponse func(response []byte) []byte
+	// ListSharedValues, if the handler sets it, returns the values in the response, in order. Respond calls it only to spool that.
+	ListSharedValues func() []SharedValue
 
 	conn           *serverConn
 	route          *route
@@ -39,8 +41,8 @@ type Call struct {
 	blocking       bool
 	finished       atomic.Bool
 	isOverloaded   atomic.Bool
-	// deliverResponse, if set, takes the response in place of conn.
-	deliverResponse func(status uint16, body []byte)
+	// deliverResponse, if set, takes the response in place of conn. spooled, unless it is nil, replaces body.
+	deliverResponse func(status uint16, body []byte, spooled *spooledBody)
 }
 
 // Peer returns the authenticated key of the caller on a peer server, and the
@@ -61,7 +63,8 @@ func (c *Call) setTimeout(milliseconds string) {
 	}
 }
 
-// Respond completes the call. It copies response and never blocks. If the
+// Respond completes the call. It copies response and never waits for the network. One above
+// 512 KiB may be written to a file; see [SpoolOptions]. If the
 // caller has a backlog of unread responses it receives CodeOverloaded instead.
 func (c *Call) Respond(response []byte) {
 	if !c.finish() {
@@ -74,12 +77,20 @@ func (c *Call) Respond(response []byte) {
 		c.sendResponse(encodeError(err))
 		return
 	}
-	c.sendResponse(framing.StatusOK, response)
+	if spooled := c.spoolResponse(response); spooled != nil && c.deliverResponse != nil {
+		c.deliverResponse(framing.StatusOK, nil, spooled)
+	} else if spooled != nil {
+		c.conn.sendSpooledBody(c.id, spooled)
+	} else if err := c.conn.admitToMemory(len(response)); err != nil {
+		c.sendResponse(encodeError(err))
+	} else {
+		c.sendResponse(framing.StatusOK, response)
+	}
 }
 
 func (c *Call) sendResponse(status uint16, body []byte) {
 	if c.deliverResponse != nil {
-		c.deliverResponse(status, body)
+		c.deliverResponse(status, body, nil)
 		return
 	}
 	c.conn.sendResponse(c.id, status, body)
@@ -110,9 +121,6 @@ func (c *Call) checkResponse(size int) error {
 	server := c.conn.server
 	if size > framing.MaxMessageBytes {
 		return protocol.Errorf(protocol.CodeTooLarge, "response of %d bytes on route %s exceeds the limit of %d", size, c.route.name, framing.MaxMessageBytes)
-	}
-	if err := c.AdmitResponse(size); err != nil {
-		return err
 	}
 	return server.filterCall(c.conn.peer, c.route.name)
 }
@@ -182,6 +190,13 @@ func PeerFromContext(ctx context.Context) (peer protocol.PublicKey) {
 		peer = call.Peer()
 	}
 	return peer
+}
+
+// SetSharedValues sets [Call.ListSharedValues] inside a [Blocking] function.
+func SetSharedValues(ctx context.Context, values []SharedValue) {
+	if call, found := ctx.Value(callContextKey{}).(*Call); found {
+		call.ListSharedValues = func() []SharedValue { return values }
+	}
 }
 
 // IsFromRegisteredNode returns [Call.IsFromRegisteredNode] inside a [Blocking] function.

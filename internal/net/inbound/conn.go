@@ -37,7 +37,7 @@ type serverConn struct {
 	lastActive atomic.Int64 // in nanoseconds since clockOrigin
 	usage      admission.Usage
 
-	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests.
+	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests, and of the spooled ones.
 	unsentBytes atomic.Int64
 	// http2Handlers is read-locked by each running handler, and locked for good when the connection ends.
 	http2Handlers sync.RWMutex
@@ -135,7 +135,7 @@ func (c *serverConn) getBacklogBytes() int64 {
 	if c.stream == nil {
 		return c.unsentBytes.Load()
 	}
-	return c.stream.QueuedBytes.Load()
+	return c.stream.QueuedBytes.Load() + c.unsentBytes.Load()
 }
 
 func (c *serverConn) sendError(callID uint64, err error) {

@@ -30,6 +30,9 @@
 //   - One-way frames: None; the stream is closed.
 //   - Unsent responses, tiles included: 256 MiB, and 32 MiB on one connection. Those of up to 512 KiB have a further 64 MiB, and those of
 //     up to 16 KiB are always sent.
+//   - Larger responses to anonymous calls, once half of that is used: They are sent from up to 512 files, and hold up to 16 KiB of memory. All
+//     responses with one value share its file, which is the node's blob if it has one. Others are temporary, and take up to a quarter of the
+//     free disk space beyond 1 GiB. Beyond those limits, a response needs memory again.
 //   - Unsent tiles and other GET responses over HTTP/2: Each counts its size plus 32 KiB as an unsent response. One beyond the limit gets
 //     429 without a body.
 //   - A transfer that moves under 16 KiB in 20 s; a connection idle for 2 minutes: Closed; an idle HTTP/2 connection gets GOAWAY first.

@@ -143,7 +143,7 @@ func (c *serverConn) serveMount(found *mount, request *fasthttp.RequestCtx) erro
 }
 
 func (c *serverConn) admitMountResponse(size int, setHeader func(name, value string)) error {
-	err := (&Call{conn: c}).AdmitResponse(size)
+	err := c.admitToMemory(size)
 	if err != nil {
 		setHeader("Cache-Control", "no-store") // The handler may have declared its response immutable.
 		setHeader("Retry-After", "1")
@@ -247,14 +247,18 @@ type httpResponse struct {
 }
 
 func (c *serverConn) setHTTPResponse(status uint16, body []byte) {
-	response := &c.httpResponse
-	response.status = status
-	if len(body) <= framing.SmallMessageBytes {
-		response.smallBody = append(response.smallBody[:0], body...)
-	} else {
-		response.largeBody = c.newCountedBody(body)
+	if len(body) > framing.SmallMessageBytes {
+		c.publishHTTPResponse(status, c.newCountedBody(body))
+		return
 	}
-	response.ready <- struct{}{}
+	c.httpResponse.smallBody = append(c.httpResponse.smallBody[:0], body...)
+	c.publishHTTPResponse(status, nil)
+}
+
+// publishHTTPResponse wakes the connection's goroutine. That sends smallBody if largeBody is nil.
+func (c *serverConn) publishHTTPResponse(status uint16, largeBody *countedBody) {
+	c.httpResponse.status, c.httpResponse.largeBody = status, largeBody
+	c.httpResponse.ready <- struct{}{}
 	c.unpark()
 }
 

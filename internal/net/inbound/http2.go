@@ -145,13 +145,17 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 	type result struct {
-		status uint16
-		body   []byte
+		status  uint16
+		body    []byte
+		spooled *spooledBody
 	}
 	results := make(chan result, 1)
-	call.deliverResponse = func(status uint16, body []byte) {
+	call.deliverResponse = func(status uint16, body []byte, spooled *spooledBody) {
+		if spooled != nil {
+			context.AfterFunc(ctx, spooled.release)
+		}
 		countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses, &c.unsentBytes)
-		results <- result{status, bytes.Clone(body)}
+		results <- result{status, bytes.Clone(body), spooled}
 	}
 	call.route.handler(call)
 	select {
@@ -160,7 +164,11 @@ func (c *serverConn) serveHTTP2Post(writer http.ResponseWriter, request *http.Re
 	case response := <-results:
 		setContentType(writer.Header().Set, response.status)
 		writer.WriteHeader(int(response.status))
-		c.writeHTTP2Body(writer, response.body)
+		if response.spooled == nil {
+			c.writeHTTP2Body(writer, response.body)
+		} else if _, err := io.CopyBuffer(writer, c.newProgressReader(response.spooled, controller.SetWriteDeadline), make([]byte, framing.SmallMessageBytes)); err != nil {
+			panic(http.ErrAbortHandler) // The client must not take a part of the body for all of it.
+		}
 		return nil
 	}
 }

@@ -137,6 +137,13 @@ func (c *serverConn) respondInline(status uint16, body []byte) bool {
 	return true
 }
 
+// endPipelineHead precedes a response that the connection's goroutine sends.
+func (c *serverConn) endPipelineHead() {
+	if c.inline != nil && c.inline.active {
+		c.inline.pipeline.setHeadRunning(false)
+	}
+}
+
 // writeInline sends response, or else returns false and the connection to its goroutine.
 func (c *serverConn) writeInline(response []byte, now time.Time) bool {
 	_, err := c.Write(c.appendStoredResponses(slices.Clip(response)))

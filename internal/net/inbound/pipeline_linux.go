@@ -26,6 +26,8 @@ type pipelinedCall struct {
 	isHead bool
 	status uint16
 	body   []byte
+	// spooled, unless it is nil, replaces body.
+	spooled *spooledBody
 	// releaseBody is nil until there is a response. It ends the count of body as unsent bytes.
 	releaseBody context.CancelFunc
 }
@@ -43,10 +45,12 @@ func (c *serverConn) readAhead(scratch *inlineScratch) {
 	for next, request := c.readPipelinedCall(scratch); next != nil; next, request = c.readPipelinedCall(scratch) {
 		if request.err != nil {
 			status, body := encodeError(request.err)
-			c.answerPipelinedCall(next, status, body)
+			c.answerPipelinedCall(next, status, body, nil)
 			continue
 		}
-		request.call.deliverResponse = func(status uint16, body []byte) { c.answerPipelinedCall(next, status, body) }
+		request.call.deliverResponse = func(status uint16, body []byte, spooled *spooledBody) {
+			c.answerPipelinedCall(next, status, body, spooled)
+		}
 		request.runHandler(scratch)
 	}
 }
@@ -72,17 +76,17 @@ func (c *serverConn) readPipelinedCall(scratch *inlineScratch) (next *pipelinedC
 	return next, request
 }
 
-func (c *serverConn) answerPipelinedCall(answered *pipelinedCall, status uint16, body []byte) {
+func (c *serverConn) answerPipelinedCall(answered *pipelinedCall, status uint16, body []byte, spooled *spooledBody) {
 	p := &c.inline.pipeline
 	if p.mutex.Lock(); answered.isHead {
 		p.mutex.Unlock()
-		c.sendResponse(0, status, body)
+		c.sendHeadResponse(status, body, spooled)
 		return
 	}
 	defer p.mutex.Unlock()
 	ctx, releaseBody := context.WithCancel(c.ctx)
 	countUntilDone(ctx, int64(len(body)), &c.getByteCounts().responses, &c.unsentBytes)
-	answered.status, answered.body, answered.releaseBody = status, bytes.Clone(body), releaseBody
+	answered.status, answered.body, answered.spooled, answered.releaseBody = status, bytes.Clone(body), spooled, releaseBody
 }
 
 // appendStoredResponses removes the answered calls that follow the head, whose response is in data. A write for each would cost more, and take a round of the poller.
@@ -93,7 +97,7 @@ func (c *serverConn) appendStoredResponses(data []byte) []byte {
 	for len(p.pipelinedCalls) > 0 && p.pipelinedCalls[0].releaseBody != nil && len(data) < framing.SmallMessageBytes {
 		next := p.pipelinedCalls[0]
 		prefix := getInlinePrefix(next.status, next.body)
-		if prefix == "" {
+		if prefix == "" || next.spooled != nil {
 			break
 		}
 		data, p.pipelinedCalls = c.inline.socket.poller.appendResponse(data, prefix, next.body), slices.Delete(p.pipelinedCalls, 0, 1)
@@ -131,5 +135,13 @@ func (c *serverConn) advancePipeline(scratch *inlineScratch) bool {
 
 func (c *serverConn) sendStoredResponse(head pipelinedCall) {
 	defer head.releaseBody()
-	c.sendResponse(0, head.status, head.body)
+	c.sendHeadResponse(head.status, head.body, head.spooled)
+}
+
+func (c *serverConn) sendHeadResponse(status uint16, body []byte, spooled *spooledBody) {
+	if spooled != nil {
+		c.sendSpooledBody(0, spooled)
+	} else {
+		c.sendResponse(0, status, body)
+	}
 }

@@ -40,4 +40,6 @@ func (*serverConn) markStream() {}
 
 func (*serverConn) respondInline(uint16, []byte) bool { return false }
 
+func (*serverConn) endPipelineHead() {}
+
 func (*serverConn) runWhenDrained(func()) {}

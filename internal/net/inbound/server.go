@@ -59,6 +59,8 @@ type ServerOptions struct {
 	MaxRequestBytes int64
 	// MaxResponseBytes bounds the total size of unsent responses (default 256 MiB).
 	MaxResponseBytes int64
+	// Spool, if set, keeps large responses out of that limit.
+	Spool *SpoolOptions
 	// IOTimeout closes a connection whose handshake, read or write stalls
 	// (default 20 s).
 	IOTimeout time.Duration
@@ -69,7 +71,8 @@ type Stats struct {
 	Connections   int64
 	Calls         int64 // unanswered
 	RequestBytes  int64 // of unanswered calls
-	ResponseBytes int64 // unsent
+	ResponseBytes int64 // unsent, in memory
+	SpooledBytes  int64 // of the unsent responses that are read from files
 	Overloads     int64 // calls and connections refused by a limit since the start
 	Handshakes    int64 // completed since the start
 	Resumptions   int64 // among Handshakes
@@ -104,6 +107,8 @@ type Server struct {
 
 	callCount                                  atomic.Int64
 	anonymousBytes, edgeBytes, registeredBytes byteCounts
+	spool                                      *spool // nil without ServerOptions.Spool
+	spooledBytes                               atomic.Int64
 	uploads                                    uploadSet
 	http2Requests                              *HTTP2Limiter
 	overloadCount                              atomic.Int64
@@ -163,7 +168,7 @@ func newServer(options ServerOptions, maxHTTP2Requests int) *Server {
 		limiter: admission.NewLimiter(runtime.GOMAXPROCS(0), rand.Uint64()),
 	}
 	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
-	s.httpServer = s.newHTTPServer()
+	s.httpServer, s.spool = s.newHTTPServer(), newSpool(options.Spool)
 	s.http2Requests = NewHTTP2Limiter(max(maxHTTP2Requests, maxConcurrentStreams), options.IOTimeout)
 	return s
 }
@@ -209,10 +214,10 @@ func (s *Server) Stats() Stats {
 		Connections:   int64(len(s.conns)),
 		Calls:         s.callCount.Load(),
 		RequestBytes:  s.getRequestBytes(),
-		ResponseBytes: s.getResponseBytes(),
-		Overloads:     s.overloadCount.Load(),
-		Handshakes:    s.handshakeCount.Load(),
-		Resumptions:   s.resumptionCount.Load(),
+		ResponseBytes: s.getResponseBytes(), SpooledBytes: s.spooledBytes.Load(),
+		Overloads:   s.overloadCount.Load(),
+		Handshakes:  s.handshakeCount.Load(),
+		Resumptions: s.resumptionCount.Load(),
 
 		QueueDelay: s.limiter.GetQueueDelay(time.Since(clockOrigin)),
 	}

@@ -122,7 +122,8 @@ func registerTransportMetrics(registry *prometheus.Registry, port string, server
 	addGauge("tallyrod_transport_connections", "Open inbound connections.", func() int64 { return server.Stats().Connections })
 	addGauge("tallyrod_transport_calls_in_flight", "Unanswered calls.", func() int64 { return server.Stats().Calls })
 	addGauge("tallyrod_transport_request_bytes", "Request bytes of unanswered calls.", func() int64 { return server.Stats().RequestBytes })
-	addGauge("tallyrod_transport_response_bytes", "Unsent response bytes.", func() int64 { return server.Stats().ResponseBytes })
+	addGauge("tallyrod_transport_response_bytes", "Unsent response bytes in memory.", func() int64 { return server.Stats().ResponseBytes })
+	addGauge("tallyrod_transport_spooled_bytes", "Bytes of the unsent responses that are read from files.", func() int64 { return server.Stats().SpooledBytes })
 	addCounter := func(name, help string, get func() int64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(get()) })
 	}

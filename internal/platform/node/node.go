@@ -146,6 +146,7 @@ func (n *Node) bindServers() (err error) {
 		n.certificates = append(n.certificates, certificate)
 	}
 	publicOptions.Certificates, publicOptions.RefusesByQueueDelay = n.certificates, true
+	publicOptions.Spool = &inbound.SpoolOptions{Directory: n.Config.DataDirectory, GetFreeBytes: func() (uint64, error) { return getFreeBytes(n.Config.DataDirectory) }}
 	if n.PublicServer, err = inbound.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
 		return fmt.Errorf("public port: %w", err)
 	}

@@ -3,6 +3,8 @@ package directory
 import (
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -27,6 +29,9 @@ type DamagedBlobError struct {
 func (e *DamagedBlobError) Error() string { return e.cause.Error() }
 
 func (e *DamagedBlobError) Unwrap() error { return e.cause }
+
+// OpenBlob returns the local file of a value that LoadBlob has checked. It fails if there is none.
+func (s *Store) OpenBlob(hash protocol.Hash) (vfs.File, error) { return s.files.Open(hash) }
 
 // openBlobs sets files and blobs. A failed Put fails every later sync of the database.
 func (s *Store) openBlobs() (err error) {

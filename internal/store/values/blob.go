@@ -114,6 +114,9 @@ func (b *Files) Get(hash protocol.Hash) (value []byte, err error) {
 	return value, err
 }
 
+// Open returns the file of a blob. It keeps its content if the blob is replaced or deleted.
+func (b *Files) Open(hash protocol.Hash) (vfs.File, error) { return b.fileSystem.Open(b.getPath(hash)) }
+
 // Delete implements BlobStore.
 func (b *Files) Delete(hash protocol.Hash) error {
 	if err := b.fileSystem.Remove(b.getPath(hash)); !errors.Is(err, fs.ErrNotExist) {
