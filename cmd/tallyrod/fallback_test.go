@@ -50,7 +50,7 @@ func TestReadsOutlastAStoppedProvider(t *testing.T) {
 	c.expectFallbackValue(reader, "demo/absent", 0, "")
 	c.expectResponse(gateway.URL+"/demo/key", http.StatusOK, "confirmed, but not saved")
 	c.expectResponse(gateway.URL+"/demo/deleted", http.StatusNotFound, "proven absent")
-	c.expectResponse(gateway.MonitoringURL+"/metrics", http.StatusOK, "tallyrod_gateway_fallback_reads_total 3") // The deleted key has its index page read too.
+	c.expectResponse(gateway.MonitoringURL+"/metrics", http.StatusOK, "tallyrod_gateway_fallback_reads_total 3\n") // The deleted key has its index page read too.
 	var item client.Item
 	c.expectNoError(json.Unmarshal([]byte(c.runCommand("get demo/key --fallback aggregators --json")), &item))
 	if !item.FromAggregators || item.Version != 2 || item.Signer.IsZero() || item.RegistrationVersion != 1 {

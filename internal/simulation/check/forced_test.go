@@ -26,6 +26,8 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 	overlapping.Outcome = history.OutcomeUnknown
 	small := overlapping
 	small.Version = 9
+	unknownFirst := first
+	unknownFirst.Outcome = history.OutcomeUnknown
 	for name, test := range map[string]struct {
 		operations     []history.Operation
 		isLinearizable bool
@@ -50,6 +52,8 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 		"short skip of a put":                      {[]history.Operation{put, first, newOperation(true, skipped+9, 2, 3, 7)}, false},
 		"read between two copies":                  {[]history.Operation{put, first, overlapping, newOperation(false, skipped+5, 2, 3, 7), newOperation(false, skipped+9, 0, 7, 7)}, false},
 		"second copy that also explains the first": {[]history.Operation{put, newOperation(false, skipped, 0, 4, 4), overlapping, newOperation(false, skipped+9, 0, 7, 7)}, false},
+		"put at the second copy's version":         {[]history.Operation{put, first, overlapping, newOperation(true, skipped+9, 2, 3, 7)}, false},
+		"copy that also explains a later skip":     {[]history.Operation{put, unknownFirst, newOperation(false, skipped, 0, 7, 7), newOperation(false, 2*skipped, 0, 8, 8)}, false},
 		"stale read after it":                      {[]history.Operation{put, newOperation(true, skipped, 0, 2, 6), newOperation(false, 1, 1, 7, 7)}, false},
 	} {
 		recorded, isLinearizable := new(history.History), true

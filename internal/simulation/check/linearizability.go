@@ -136,14 +136,17 @@ func listSkipOrigins(operations []row, lowerVersion uint32) (origins []uint32) {
 
 // isOverlappingCopy reports whether group has a slow or failed deletion whose copy can have been signed before an earlier forced deletion applied.
 // Both then skip from one version, so the second can end any distance above the first.
-// It must have begun before any of the operations with lower versions had shown that skip.
+// It must have begun before any of the operations with lower versions had shown that skip, and no value may have its version.
 func (l *linearizer) isOverlappingCopy(group, lower []row, skipOrigins []uint32) bool {
+	if len(lower) == 0 || slices.ContainsFunc(group, func(operation row) bool { return operation.IsOK() && operation.ValueDigest != 0 }) {
+		return false
+	}
 	return slices.ContainsFunc(group, func(deletion row) bool {
 		if !isDeletion(deletion) || deletion.GetOutcome() == history.OutcomeConflict || (deletion.IsOK() && !isSlowSuccessfulDeletion(deletion)) {
 			return false
 		}
 		return slices.ContainsFunc(skipOrigins, func(origin uint32) bool {
-			return origin < deletion.Version && deletion.Version-origin <= protocol.MaxForcedSkip && !slices.ContainsFunc(lower, func(witness row) bool {
+			return origin < lower[len(lower)-1].Version && deletion.Version-origin <= protocol.MaxForcedSkip && !slices.ContainsFunc(lower, func(witness row) bool {
 				return witness.IsOK() && witness.Version > origin && l.getLatestReturn(&witness, deletion.Clock) < deletion.Invoked
 			})
 		})
