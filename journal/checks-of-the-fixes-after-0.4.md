@@ -33,3 +33,17 @@ Two more histories at `f2aaa009` had 20,014 calls. In one, three deletions acros
 - `import` publishes a file of mode 0644 in a directory of mode 0700.
 - `initial-state.bin` keeps deleted values for ever.
 - With little memory, eight slow downloads may make the gateway refuse a value above 8 KiB.
+
+## Changed fault tests
+
+An independent, model-run review compared each with the test that it had replaced.
+
+| Change | Result |
+| --- | --- |
+| The checker's `isOverlappingCopy` | Weaker. It let one deletion explain two skips, and accepted a put at the version of a failed deletion after a gap. Both are refused again, and have a case |
+| The gateway's count of fallback reads, 3 instead of 2 | As strict: the third is the index page of the deleted key. The match is now exact, where 30 would have passed |
+| The simulator's `applyLoad` | Weaker than the rule. It allowed a missing value if any signed write replaced it; that write must now be saved |
+| The outbox model's exemption for a pruned chained version | As strict as it can be: that signature may have applied, and the exemption needs a forced copy |
+| Its exemption for a revoked deletion with a copy | Weaker. It also skipped the check that no earlier log had saved the write, which now comes first |
+| `HasAppliedTerm` in the status of the sequencing tests | As strict. It keeps their divergence checks active, and `TestReplicaIsOutvotedOnlyInTheLeadersHistory` has the other case |
+| `getStatus` of the aggregators' tests | Weaker. It retried after any failure, even a closed port or invalid JSON. It now retries only status 503 |

@@ -139,6 +139,12 @@ func (c *cluster) callSignedRoute(index int, route string, request, response wir
 
 // getPath returns the body of a GET, or nothing if the aggregator does not listen.
 func (c *cluster) getPath(index int, path string) string {
+	_, body := c.getResponse(index, path)
+	return body
+}
+
+// getResponse is getPath with the status code, which is 0 if the aggregator does not listen.
+func (c *cluster) getResponse(index int, path string) (statusCode int, content string) {
 	address := c.configs[index].ListenAddress
 	if path == node.MetricsPath {
 		address = c.configs[index].AdminListenAddress
@@ -147,16 +153,23 @@ func (c *cluster) getPath(index int, path string) string {
 	c.requireNoError(err)
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return ""
+		return 0, ""
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	c.requireNoError(err)
-	return string(body)
+	return response.StatusCode, string(body)
 }
 
+// getStatus waits while the aggregator answers 503, as it does until it has its log. Any other failure fails the test.
 func (c *cluster) getStatus(index int) (status Status) {
-	c.waitUntil("the status", func() bool { return json.Unmarshal([]byte(c.getPath(index, StatusPath)), &status) == nil })
+	var body string
+	c.waitUntil("the status", func() bool {
+		var statusCode int
+		statusCode, body = c.getResponse(index, StatusPath)
+		return statusCode != http.StatusServiceUnavailable
+	})
+	c.requireNoError(json.Unmarshal([]byte(body), &status))
 	return status
 }
 

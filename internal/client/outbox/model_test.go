@@ -565,6 +565,7 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 	case outbox.Receipted, outbox.Saved:
 		m.requiref(reported.applied != nil && *reported.applied == status.Write, "write %d is %s, but not in the log", reported.number, status.State)
 	case outbox.Superseded:
+		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)
 		// Its ordinary signature is invalid, and its copy may still replace the record.
 		if status.HasForcedCopy && (reported.precedesCopy || m.hasOtherWrite(reported.Key) || status.Write.RegistrationVersion < m.getVersion(registrationKey)) {
 			return
@@ -584,7 +585,6 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 			firstPossibleVersion = min(firstPossibleVersion, status.KnownVersion+1) // In a successor, a sent write can move down too.
 		}
 		m.requiref(m.isOnBackup || firstPossibleVersion <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
-		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)
 	default:
 	}
 }

@@ -44,7 +44,7 @@ func (r *serverReplica) applyLoad(index uint64, proposal []byte) {
 		for offset, encoded := range load.Entries {
 			var entry protocol.Entry
 			if must(0, wire.Decode(encoded, &entry)); entry.Write != nil && (&protocol.WriteWithValue{Write: *entry.Write, Value: load.Values[offset]}).CheckValue() != nil {
-				if len(load.Values[offset]) > 0 || !isReplaced(w.main.entries[:w.main.checkpoint.Size], entry.Write) {
+				if len(load.Values[offset]) > 0 || !isReplaced(w.main.entries[:min(w.main.checkpoint.Size, w.serverSavedSize)], entry.Write) {
 					w.failf(Rule, "%s loads entry %d without its value", r.name, r.Size())
 				}
 				w.countEvent("replaced write loaded without its value")

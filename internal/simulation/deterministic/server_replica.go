@@ -103,7 +103,7 @@ func (r *serverReplica) tick() {
 	}
 	r.cosigning.SetConfigurations(update.Final.Configurations)
 	r.stagingConfiguration = &update.Final.ListActiveConfigurations(r.world.genesis.Ledger, update.FinalHeight)[0]
-	r.savedHead = update.Final.Progress.Saved
+	r.savedHead, r.world.serverSavedSize = update.Final.Progress.Saved, max(r.world.serverSavedSize, update.Tip.Progress.Saved.Size)
 	r.cosigning.SetLedger(update.Tip, update.Final)
 	if checkpoint := r.cosigning.GetStatus().Checkpoint; r.sequencing.SetLedger(update.Tip) && checkpoint.Size > 0 {
 		if r.world.retirement != nil && update.Tip.Retired && !isFrozen(update.Tip) {

@@ -109,6 +109,8 @@ type world struct {
 	retirement *retirement
 	// supersededSize is the size of the main log when the registration of its successor became final, or nil before that. The log may have been empty.
 	supersededSize *uint64
+	// serverSavedSize is the largest saved size that a server has seen at the ledger's tip.
+	serverSavedSize uint64
 	history
 	stagingChecks
 	memberReads memberReads
