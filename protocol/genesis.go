@@ -156,13 +156,21 @@ func (g *Genesis) Validate() error {
 	if err := validateMembers(g.Validators, map[PublicKey]bool{}); err != nil {
 		return fmt.Errorf("validators: %w", err)
 	}
-	// The contract validates later configurations without this rule, and must keep judging its stored blocks alike.
-	for _, server := range g.Log.Servers {
+	if err := g.Log.ValidateServerKeys(); err != nil {
+		return err
+	}
+	return g.Log.Validate()
+}
+
+// ValidateServerKeys refuses a server key that is present and invalid. It is not part of Validate, because the contract
+// has this rule only from rules version 5 on, and must keep judging its stored blocks alike.
+func (l *LogConfiguration) ValidateServerKeys() error {
+	for _, server := range l.Servers {
 		if err := server.PublicKey.Validate(); err != nil && !server.PublicKey.IsZero() {
 			return fmt.Errorf("servers: %w", err)
 		}
 	}
-	return g.Log.Validate()
+	return nil
 }
 
 // OverrideValidators returns a copy of g, with the same ID, after Endpoint.Override of each validator.

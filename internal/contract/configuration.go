@@ -28,6 +28,9 @@ func (b *block) applyConfigure(transaction *protocol.Transaction) error {
 	if err := configuration.Validate(); err != nil {
 		return err
 	}
+	if err := configuration.ValidateServerKeys(); err != nil && log.HasRulesVersion(5) {
+		return err
+	}
 	switch {
 	case transaction.Log == log.ID && log.isCorrectable() && configuration.FirstEpoch == log.NextEpoch:
 		log.replaceConfigurations([]protocol.LogConfiguration{configuration})

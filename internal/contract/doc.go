@@ -25,8 +25,9 @@
 //
 // # Rules versions
 //
-// The latest is version 4, which validators activate in a new ledger's first blocks, and otherwise once no handover of a live log is
-// pending. Version 3 schedules a configuration at once, and lets the owner replace one without a quorum of start reports after 2f + 1 abort
+// The latest is version 5, which validators activate in a new ledger's first blocks, and otherwise once no handover of a live log is
+// pending. Version 4 takes a server key of small order, and does not bind the approvals of a proposal to the one that it replaces.
+// Version 3 schedules a configuration at once, and lets the owner replace one without a quorum of start reports after 2f + 1 abort
 // reports of each replaced group. It also makes a ledger in depth mode vote. Version 2 has no reports without values, no start or abort and
 // no write nonces, keeps a promoted member's held, adds no group to a predecessor, and needs a retired log's commitment in each epoch.
 // Version 1 also takes commitments from anyone and for any epoch, opens every view of a direct attestation, shares one direct lane among

@@ -16,7 +16,7 @@ const (
 	// Version 2 restricts commitments and direct attestations, and freezes superseded logs.
 	// Version 3 adds reports without values and write nonces, keeps every replaced group, replaces one that never starts, and lets a retired log stop committing.
 	// Version 4 schedules a new list of aggregators only after its members have reported their start, and adds owner policies.
-	// LatestRulesVersion binds the approvals of a proposal to the one that it replaces.
+	// LatestRulesVersion binds the approvals of a proposal to the one that it replaces, and refuses a server key of small order.
 	LatestRulesVersion = 5
 )
 
