@@ -20,4 +20,4 @@
 
 **Cost.** A member of the fourth release cannot decode an upgraded peer's summary while a deletion or policy is overdue.
 
-**Left open.** Members pass on only valid deletions. If a convicted log has applied the revocation late and over f members are then rebuilt, the size is lost.
+**Left open,** and [fixed later](bug-rebuilt-members-forget-a-late-revocation.md). Members pass on only valid deletions. If a convicted log has applied the revocation late and over f members are then rebuilt, the size is lost.

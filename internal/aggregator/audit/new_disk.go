@@ -24,6 +24,9 @@ func (c *Core) updateCatchUp() {
 		c.newDisk.isCatchingUp, c.effects.Sync = false, true
 		c.putValue(string(kindNewDisk), &c.newDisk) // It may be the only stored value, and no value means a new disk.
 	}
+	for _, peer := range c.listRecoveredPeers() { // A read must not precede their next summaries.
+		c.adoptAppliedDeletions(peer)
+	}
 }
 
 // isLastHeadUncertain reports whether a peer has shown a head that this node has lacked since its start. No node can tell an old disk from a restart.

@@ -50,7 +50,7 @@ type Summary struct {
 	Cosignature *protocol.Cosignature
 	// Evidence has the sender's oldest evidence that is not final.
 	Evidence []ViewEvidence
-	// Deletions are the forced ones that the sender offers to the servers.
+	// Deletions are the forced ones that the sender offers to the servers. After a conviction, those follow that its log has applied late.
 	Deletions []protocol.Write
 	// MinReadSize is that of the sender's next cosignature.
 	MinReadSize uint64
@@ -128,7 +128,7 @@ func (c *Core) ReceiveGossip(gossip *Gossip) {
 func (c *Core) Summarize(needsAll bool) *Summary {
 	c.absence.polledHeight = c.tipHeight
 	summary := &Summary{AcknowledgmentEpoch: c.header.epoch, ActiveSequence: c.handover.sequence, PolicySequence: c.policy.getSequence(), LastHead: c.getLastHead(), IsComplete: true}
-	summary.Cosignature, summary.Deletions, summary.MinReadSize = c.GetLastCosignature(), c.ListForcedDeletions(), c.forced.minReadSize
+	summary.Cosignature, summary.Deletions, summary.MinReadSize = c.GetLastCosignature(), c.listSummaryDeletions(), c.forced.minReadSize
 	if c.addWithheldSizes(summary); needsAll {
 		summary.Backlog = c.listBacklog()
 	}

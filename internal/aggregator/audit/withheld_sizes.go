@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/api"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -16,6 +17,23 @@ type withheldSizes struct {
 	// first and latest have a summary of each peer, while this node has not cosigned. Only the first ones stand for
 	// its earlier disk, because a peer may since have lost its own or become faulty. The latest ones have the later confirmations.
 	first, latest map[protocol.PublicKey]*Summary
+}
+
+// listSummaryDeletions returns Summary.Deletions. No cosignature ends the withheld size of a deletion that a convicted log has applied,
+// so a rebuilt peer needs those too. Revocations get the room first.
+func (c *Core) listSummaryDeletions() []protocol.Write {
+	deletions := slices.Clip(c.ListForcedDeletions())
+	if !c.forced.offers.hasWithheldSizes || !c.isConvicted() {
+		return deletions
+	}
+	for _, isRevocation := range []bool{true, false} {
+		for _, held := range c.forced.pending {
+			if held.state == deletionObsolete && held.withheldSize > 0 && classifyDeletion(&held.Write).isRevocation == isRevocation && len(deletions) < api.MaxForcedDeletions {
+				deletions = append(deletions, held.Write)
+			}
+		}
+	}
+	return deletions
 }
 
 // addWithheldSizes completes summary. A node that has not taken over yet has vouched for nothing more than its disk shows.
@@ -54,19 +72,63 @@ func (c *Core) receiveWithheldSizes(peer protocol.PublicKey, summary *Summary) {
 			c.putDeletion(held)
 		}
 	}
+	c.adoptAppliedDeletions(peer)
 	if size := c.boundPolicySize(c.policy.logSize); size < c.policy.logSize {
 		c.policy.logSize = size
 		c.putValue(string(kindPolicy), &c.policy)
 	}
 }
 
-func (c *Core) boundDeletionSize(held *pendingDeletion, size uint64) uint64 {
-	return c.boundWithheldSize(size, func(summary *Summary) uint64 {
-		if index := slices.Index(summary.Deletions, held.Write); 0 <= index && index < len(summary.WithheldSizes) {
-			return summary.WithheldSizes[index]
+// adoptAppliedDeletions gives a withheld size to those of peer's deletions that the convicted log has applied, if f+1 members state one.
+// A rebuilt member replays such a deletion without ever finding it due.
+func (c *Core) adoptAppliedDeletions(peer protocol.PublicKey) {
+	summary := c.forced.withheld.latest[peer]
+	if summary == nil || len(summary.WithheldSizes) == 0 || !c.hasCaughtUp || !c.isConvicted() {
+		return
+	}
+	head := c.getLastHead()
+	for _, deletion := range summary.Deletions {
+		held := c.forced.findPending(&deletion)
+		if (held != nil && held.state != deletionObsolete) || !c.hasHonestWithheldSize(peer, &deletion) {
+			continue
 		}
-		return 0
+		if held == nil {
+			held = &pendingDeletion{HeldDeletion: HeldDeletion{Write: deletion}, source: peer, isQueued: true, obsoleteHead: head}
+			if held.state = c.judgeDeletion(&held.HeldDeletion, c.readKeyRecords(deletion.Key)); held.state != deletionObsolete || !c.hasRoom(&deletion, peer) {
+				continue
+			}
+			c.addDeletion(held)
+		}
+		if size := c.boundDeletionSize(held, cmp.Or(held.withheldSize, head.Size)); size != held.withheldSize {
+			held.withheldSize, c.forced.offers.hasWithheldSizes = size, true
+			c.putDeletion(held)
+		}
+	}
+}
+
+// hasHonestWithheldSize reports whether f+1 members of a group of peer state a withheld size for deletion.
+func (c *Core) hasHonestWithheldSize(peer protocol.PublicKey, deletion *protocol.Write) bool {
+	return slices.ContainsFunc(c.listGroupsOf(peer), func(group protocol.AggregatorGroup) bool {
+		claimCount := 0
+		for _, member := range group {
+			if summary := c.forced.withheld.latest[member.PublicKey]; summary != nil && summary.findWithheldSize(deletion) > 0 {
+				claimCount++
+			}
+		}
+		return claimCount > len(group)-group.Quorum()
 	})
+}
+
+// findWithheldSize returns the element of WithheldSizes for deletion, or 0.
+func (s *Summary) findWithheldSize(deletion *protocol.Write) uint64 {
+	if index := slices.Index(s.Deletions, *deletion); 0 <= index && index < len(s.WithheldSizes) {
+		return s.WithheldSizes[index]
+	}
+	return 0
+}
+
+func (c *Core) boundDeletionSize(held *pendingDeletion, size uint64) uint64 {
+	return c.boundWithheldSize(size, func(summary *Summary) uint64 { return summary.findWithheldSize(&held.Write) })
 }
 
 func (c *Core) boundPolicySize(size uint64) uint64 {

@@ -89,3 +89,48 @@ func TestLaterDiskLossOfAPeerDoesNotLowerTheWithheldSize(t *testing.T) {
 		t.Errorf("the deletions are %+v; expected one with at least the confirmed size %d", held, confirmedSize)
 	}
 }
+
+func TestRebuiltMembersRecoverTheSizeOfALateRevocationOfAConvictedLog(t *testing.T) {
+	c := newFormat2Cluster(t)
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/earlier", []byte("value")))
+	view := c.signPaddedView(1)
+	c.server.AppendTick(protocol.Hash{2})
+	c.runCosignedBlocks(1, true)
+	c.attestView(view, 0, 1, 2, 3)
+	c.runCosignedBlocks(2, true)
+	c.isPostingStopped, c.isCommitmentHidden = true, true // A commitment would make both the put and the revocation saved.
+	revocation := c.signForcedDeletion("owner", "_publishers/p0", 1000)
+	c.forceAtAll(revocation)
+	c.runCosignedBlocks(1, false)
+	size := c.server.Size()
+	c.server.AppendWrite(c.server.NewWrite("p0", "p0/key", []byte("stolen")))
+	c.applyForcedDeletion(*revocation)
+	c.runCosignedBlocks(4, true)
+	c.replaceDisks()
+	for index, m := range c.members {
+		if held := m.core.ListUnconfirmedDeletions(); len(held) != 1 || held[0].WithheldSize != size {
+			t.Errorf("member %d has the deletions %+v; expected a revocation that was withheld from size %d", index, held, size)
+		}
+		if !c.isDeletionPending(m, "p0/key") || c.isDeletionPending(m, "p0/earlier") {
+			t.Errorf("member %d must refuse p0/key and serve p0/earlier", index)
+		}
+	}
+}
+
+func TestOnePeerCannotMakeAMemberAdoptAnAppliedDeletion(t *testing.T) {
+	c := newFormat2Cluster(t)
+	revocation := c.signForcedDeletion("owner", "_publishers/p0", 1000)
+	c.applyForcedDeletion(*revocation)
+	view := c.signPaddedView(1)
+	c.server.AppendTick(protocol.Hash{2})
+	c.runCosignedBlocks(1, true)
+	c.attestView(view, 0, 1, 2, 3)
+	c.runCosignedBlocks(2, true)
+	m := c.members[0]
+	c.startMember(m)
+	c.runCosignedBlocks(4, true)
+	m.core.ReceiveSummary(c.members[1].key.Public(), &audit.Summary{Deletions: []protocol.Write{*revocation, *revocation}, WithheldSizes: []uint64{1, 1}})
+	if held := m.core.ListUnconfirmedDeletions(); len(held) != 0 {
+		t.Errorf("the deletions are %+v; expected none", held)
+	}
+}
