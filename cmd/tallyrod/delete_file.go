@@ -36,8 +36,8 @@ type bulkDeletion struct {
 	State        client.WriteState `json:"state"`
 
 	allowsMissing bool
-	// signer, unless it is zero, keeps the records that another key has written. The client then needs the fallback to the aggregators.
-	signer protocol.PublicKey
+	// signers, unless it is nil, has each key's expected signer, and keeps a record of another one. The client then needs the fallback to the aggregators.
+	signers map[string]protocol.PublicKey
 	// isConditional keeps the records that another key writes after their read. Such a deletion is not forced behind the client's own pending write.
 	isConditional bool
 	keyCount      int
@@ -161,11 +161,11 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 	}
 	lookupCtx, cancel := context.WithTimeout(ctx, client.LookupTimeout)
 	defer cancel()
-	if !d.signer.IsZero() {
+	if d.signers != nil {
 		lookupCtx = client.WithConfirmation(ctx, client.ConfirmationRequire)
 	}
 	items, err := c.GetMany(lookupCtx, queries)
-	if err != nil && !d.signer.IsZero() { // The aggregators have not answered either.
+	if err != nil && d.signers != nil { // The aggregators have not answered either.
 		return keys, err
 	} else if err != nil { // A provider must not stop the deletions by refusing the read.
 		items = make([]client.Item, len(keys))
@@ -180,7 +180,7 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 			missingKeys = append(missingKeys, key)
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
-		case item.Confirmed && item.Found && !d.signer.IsZero() && item.Signer != d.signer:
+		case item.Confirmed && item.Found && d.signers != nil && item.Signer != d.signers[key]:
 		case d.isConditional:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true, Conditional: true, ExpectedVersion: item.Version})
 		default:

@@ -97,3 +97,17 @@ func loadGenesis(configPath, genesisPath string) (*protocol.Genesis, error) {
 	}
 	return genesis.OverrideValidators(config.EndpointOverrides), nil
 }
+
+// Values of the flags that decide on records which may be a thief's.
+const (
+	actionKeep   = "keep"
+	actionDelete = "delete"
+)
+
+// checkKeepOrDelete also accepts the empty action of an absent flag.
+func checkKeepOrDelete(flagName, action string) error {
+	if action != "" && action != actionKeep && action != actionDelete {
+		return newUsageError("%s is %q; expected %s or %s", flagName, action, actionKeep, actionDelete)
+	}
+	return nil
+}

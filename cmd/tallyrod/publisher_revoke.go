@@ -18,11 +18,13 @@ const (
 	revokeHelp = `Stop a publisher's writes. Its records stay valid, unless --delete-records then deletes
 each current record under NAME/ that one key has signed. If the publisher has had several
 keys, name the stolen one with --signer; a key that has replaced it stays registered.
-A second run completes an interrupted one.
+A restore signs every record with the owner's key, so --owner-records must decide on any
+such records under NAME/. A second run completes an interrupted one.
 
 `
 	// maxRepeatedRevocations bounds the search for the last registered key.
 	maxRepeatedRevocations = 8
+	maxListedOwnerRecords  = 20
 )
 
 // recordDeletion is one run of 'publisher revoke --delete-records'.
@@ -32,18 +34,24 @@ type recordDeletion struct {
 	name    string
 	// signer is zero without --signer.
 	signer protocol.PublicKey
+	// ownerRecordAction is the value of --owner-records.
+	ownerRecordAction string
 }
 
 func addRevokeAction(command *cobra.Command, flags *writeFlags) {
 	deletesRecords := command.Flags().Bool("delete-records", false, "also delete every current record that the revoked key has signed")
 	isDryRun := command.Flags().Bool("dry-run", false, "print the keys that --delete-records would delete, and change nothing")
 	signerText := command.Flags().String("signer", "", "the public `key` to revoke, whose records --delete-records deletes (default: the publisher's only one)")
+	ownerRecordAction := command.Flags().String("owner-records", "", "`action` of --delete-records for the records under NAME/ that the owner has signed, as a restore does: keep or delete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		deletion := &recordDeletion{command: command, flags: flags, name: arguments[0]}
+		if err := checkKeepOrDelete("--owner-records", *ownerRecordAction); err != nil {
+			return err
+		}
+		deletion := &recordDeletion{command: command, flags: flags, name: arguments[0], ownerRecordAction: *ownerRecordAction}
 		hasSigner := command.Flags().Changed("signer")
 		if flags.isRevocation = true; !*deletesRecords {
-			if *isDryRun || hasSigner {
-				return newUsageError("--dry-run and --signer need --delete-records")
+			if *isDryRun || hasSigner || *ownerRecordAction != "" {
+				return newUsageError("--dry-run, --signer and --owner-records need --delete-records")
 			}
 			return changePublisherKey(command, flags, deletion.name, func(ctx context.Context, c *client.Client) (client.WriteStatus, error) {
 				return c.RevokePublisher(ctx, deletion.name)
@@ -63,8 +71,8 @@ func (d *recordDeletion) run(isDryRun bool) (err error) {
 	var registration client.WriteStatus
 	if !isDryRun {
 		if registration, err = d.revokeKey(); errors.Is(err, errSignerRequired) {
-			_, records, listErr := d.listPublisherRecords(false)
-			return errors.Join(d.describeSignerChoice(err, records), listErr)
+			listed, listErr := d.listPublisherRecords(false)
+			return errors.Join(d.describeSignerChoice(err, listed.records), listErr)
 		} else if err != nil {
 			return err
 		}
@@ -72,28 +80,45 @@ func (d *recordDeletion) run(isDryRun bool) (err error) {
 		defer func() { err = errors.Join(err, voidedErr) }()
 	}
 	// An unsaved listing may be older than the revocation, or of a branch without the key's last writes.
-	listed, records, err := d.listPublisherRecords(!isDryRun && registration.State != client.WriteSaved)
+	listed, err := d.listPublisherRecords(!isDryRun && registration.State != client.WriteSaved)
 	if err != nil {
 		return err
-	} else if listed.Version < registration.Version {
+	} else if listed.registration.Version < registration.Version {
 		return fmt.Errorf("no record was deleted, because the listing lacks the revocation of publisher %q; run the command again", d.name)
 	}
-	if records, err = d.selectSignedRecords(&listed, records, isDryRun); err != nil {
+	records, err := d.selectSignedRecords(&listed.registration, listed.records, isDryRun)
+	if err != nil {
 		return err
 	}
 	signedCount := len(records)
 	if records = slices.DeleteFunc(records, func(record protocol.Write) bool { return record.Tombstone }); len(records) < signedCount {
 		printProgress(d.command, "%d keys that the publisher's key has deleted stay deleted", signedCount-len(records))
 	}
+	if d.ownerRecordAction == actionDelete {
+		records = append(records, listed.ownerRecords...)
+	}
 	if isDryRun {
 		printProgress(d.command, "%d keys would be deleted", len(records))
-		return printRecords(d.command, records)
+		return errors.Join(printRecords(d.command, records), d.checkOwnerRecords(listed.ownerRecords))
 	}
-	deletion, keys := &bulkDeletion{isConditional: !listed.Tombstone}, make([]string, len(records))
+	deletion, keys := &bulkDeletion{isConditional: !listed.registration.Tombstone, signers: map[string]protocol.PublicKey{}}, make([]string, len(records))
 	for index, record := range records {
-		deletion.signer, keys[index] = record.Signer, record.Key
+		deletion.signers[record.Key], keys[index] = record.Signer, record.Key
 	}
-	return deletion.run(d.command, d.flags, keys)
+	return errors.Join(deletion.run(d.command, d.flags, keys), d.checkOwnerRecords(listed.ownerRecords))
+}
+
+// checkOwnerRecords fails unless the caller has decided on records. An export names no signers, so a restored record may have had any.
+func (d *recordDeletion) checkOwnerRecords(records []protocol.Write) error {
+	if len(records) == 0 || d.ownerRecordAction != "" {
+		return nil
+	}
+	var keys []string
+	for _, record := range records[:min(len(records), maxListedOwnerRecords)] {
+		keys = append(keys, record.Key)
+	}
+	return fmt.Errorf("the owner's key has signed %d current records of publisher %q, among them %q. If they were restored from an export, the stolen key may have written them. "+
+		"Run the command again with --owner-records delete or --owner-records keep", len(records), d.name, keys)
 }
 
 var errSignerRequired = errors.New("the publisher has had several keys")
@@ -129,18 +154,31 @@ func (d *recordDeletion) revokeKey() (client.WriteStatus, error) {
 	return client.WriteStatus{Version: current.Version}, err
 }
 
-// listPublisherRecords returns the registration, and the current records that any of the publisher's keys has signed, tombstones included.
-func (d *recordDeletion) listPublisherRecords(mustBeSaved bool) (registration protocol.Write, records []protocol.Write, err error) {
-	records, err = listRecords(d.command, d.flags.configPath, mustBeSaved, func(record *protocol.Write) bool {
+// publisherListing is a publisher's part of one state.
+type publisherListing struct {
+	registration protocol.Write
+	// records are those that any of the publisher's keys has signed, tombstones included. ownerRecords are the owner's, without tombstones.
+	records, ownerRecords []protocol.Write
+}
+
+func (d *recordDeletion) listPublisherRecords(mustBeSaved bool) (listed publisherListing, err error) {
+	records, err := listRecords(d.command, d.flags.configPath, mustBeSaved, func(record *protocol.Write) bool {
 		if record.Key == protocol.RegistrationPrefix+d.name {
-			registration = *record
+			listed.registration = *record
 		}
-		return record.RegistrationVersion > 0 && strings.HasPrefix(record.Key, d.name+"/")
+		return strings.HasPrefix(record.Key, d.name+"/")
 	})
-	if err == nil && registration.Version == 0 {
+	for _, record := range records {
+		if record.RegistrationVersion > 0 {
+			listed.records = append(listed.records, record)
+		} else if !record.Tombstone {
+			listed.ownerRecords = append(listed.ownerRecords, record)
+		}
+	}
+	if err == nil && listed.registration.Version == 0 {
 		err = fmt.Errorf("%w: publisher %q is not registered", client.ErrNotFound, d.name)
 	}
-	return registration, records, err
+	return listed, err
 }
 
 // selectSignedRecords returns the records of --signer. Without that, it returns all if the last registered key has signed them all.

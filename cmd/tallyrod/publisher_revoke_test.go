@@ -53,7 +53,7 @@ func TestRevocationDeletesOnlyTheRecordsOfTheRevokedKey(t *testing.T) {
 			t.Fatalf("record is %+v; expected version 1 by %s under registration 2", record, stolen.PublicKey)
 		}
 	}
-	revoke := "publisher revoke demo --config owner.yaml --delete-records --signer " + stolen.PublicKey
+	revoke := "publisher revoke demo --config owner.yaml --delete-records --owner-records keep --signer " + stolen.PublicKey
 	c.runWithCode(exitUsage, "", "publisher revoke demo --config owner.yaml --dry-run")
 	c.runWithCode(exitFailure, "", "publisher revoke misspelled --config owner.yaml --delete-records")
 	expectOutput(revoke+" --dry-run", "demo/a", "demo/b")
@@ -245,4 +245,36 @@ func TestRevokedKeysRecordIsDeletedBehindTheOwnersRefusedPut(t *testing.T) {
 		item, err := reader.Get(t.Context(), "demo/key")
 		return err == nil && !item.Found
 	})
+}
+
+// A restore signs every record with the owner's key.
+func TestRevocationAfterARestoreDoesNotPassOverTheRestoredRecords(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "forged", "put demo/restored --wait saved")
+	c.runCommand("export backup.jsonl")
+	c.runCommand("delete demo/restored --wait receipted")
+	c.runCommand("import backup.jsonl --config owner.yaml --allow-unverified --overwrite-newer --wait receipted")
+	c.runWithCode(0, "forged", "put demo/later")
+	c.runWithCode(0, "value", "put demo2/other --config owner.yaml")
+
+	const revoke = "publisher revoke demo --config owner.yaml --delete-records"
+	_, message := c.runWithCode(exitFailure, "", revoke)
+	c.expectContains(message, `the owner's key has signed 1 current records of publisher "demo", among them ["demo/restored"]`)
+	c.runWithCode(exitFailure, "forged", "put demo/next")
+	c.runWithCode(exitFailure, "", revoke+" --dry-run")
+	c.runWithCode(exitUsage, "", revoke+" --owner-records all")
+	for _, step := range []struct{ arguments, expectedOutput string }{
+		{"list demo", "demo/restored\ndemo2/other\n"},
+		{revoke + " --owner-records keep --dry-run", ""},
+		{revoke + " --owner-records delete --dry-run", "demo/restored\n"},
+		{revoke + " --owner-records delete", "1 keys deleted, 0 of them by an earlier run: saved\n"},
+		{"list demo", "demo2/other\n"},
+		{revoke + " --dry-run", ""},
+	} {
+		if output := c.runCommand(step.arguments); output != step.expectedOutput {
+			t.Fatalf("tallyrod %s printed %q; expected %q", step.arguments, output, step.expectedOutput)
+		}
+	}
 }
