@@ -33,7 +33,7 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 	var configPath string
 	addConfigFlag(command, &configPath)
 	mirrorPath := command.Flags().String(mirrorDirectoryFlagName, "", "export every write held by the stopped mirror in `directory`, without the network")
-	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "export a damaged or unfinished mirror up to its first missing page, although later revocations are then missing, and without the keys whose values are damaged")
+	allowsIncomplete := command.Flags().Bool("allow-incomplete", false, "export a damaged or unfinished mirror up to its first missing page or a withheld deletion, although later revocations are then missing, and without the keys whose values are damaged")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		manifest, err := runExport(command, configPath, *mirrorPath, arguments[0], *allowsIncomplete)
 		switch _, isRefused := errors.AsType[*transfer.OutputError](err); {
@@ -41,6 +41,8 @@ A key that is not a usable or distinct path goes to PATH/.tallyrod/escaped.
 			return markUsageError(err)
 		case errors.Is(err, mirror.ErrIncomplete):
 			return fmt.Errorf("%w\n'tallyrod mirror' fetches them. If no node has them, --allow-incomplete exports the earlier state, revoked keys included", err)
+		case errors.Is(err, mirror.ErrWithheld):
+			return fmt.Errorf("%w\n'tallyrod migrate' applies it. Otherwise --allow-incomplete exports the state from before the withholding; repeat the deletion or revocation after a restore", err)
 		case errors.Is(err, mirror.ErrMissingValues):
 			return fmt.Errorf("%w\n'tallyrod mirror' fetches them again. If no node has them, --allow-incomplete exports the other keys", err)
 		case err != nil:

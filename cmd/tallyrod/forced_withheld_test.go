@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -107,6 +108,7 @@ func TestLongMigrationDropsThePutsOfAWithheldRevocation(t *testing.T) {
 	c.restartServers(func(config *server.Config) { config.SignsUnconfirmed = true }) // They then append writes during the suspension.
 	thief, stop := c.openClient("client.yaml", client.Options{Confirmation: client.ConfirmationRequire}), c.censorDeletion(registrationKey)
 	defer stop()
+	mirrorProcess := c.startProcess("mirror --json --mirror-directory stopped-mirror")
 	var confirmedVersion uint64
 	var load sync.WaitGroup
 	loadCtx, stopLoad := context.WithTimeout(t.Context(), 20*time.Second)
@@ -125,6 +127,14 @@ func TestLongMigrationDropsThePutsOfAWithheldRevocation(t *testing.T) {
 		t.Fatalf("a put during the withheld revocation is %s, with error %v", late.State, err)
 	}
 	testutil.WaitUntil(t, commandTimeout, "a verdict with write_withheld", func() bool { return strings.Contains(c.runCommand("verdicts"), "write_withheld") })
+	mirrorProcess.stopWith(syscall.SIGTERM)
+	const export = "export backup.jsonl --mirror-directory stopped-mirror"
+	_, message = c.runWithCode(exitFailure, "", export)
+	c.expectContains(message, "the provider withheld a deletion")
+	c.runCommand(export + " --allow-incomplete")
+	if content, err := os.ReadFile(c.getPath("backup.jsonl")); err != nil || strings.Contains(string(content), `"late"`) || !strings.Contains(string(content), `"stolen"`) {
+		t.Errorf("the export is %q, with error %v; expected only a confirmed put", content, err)
+	}
 	c.describeSuccessor()
 	if !slices.ContainsFunc(c.startSuccessor(""), func(write migration.LaterWrite) bool {
 		return write.Key == "demo/key" && write.Version == late.Version && write.Outcome == migration.OutcomeDropped

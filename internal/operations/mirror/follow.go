@@ -107,6 +107,7 @@ func (m *Mirror) follow(ctx context.Context, fetcher *fetcher, checkDone func(lo
 	defer stop(nil)
 	fetching.Go(func() { stop(fetcher.run(runCtx)) })
 	fetching.Go(func() { stop(m.runRepairs(runCtx, fetcher.transfer.Network)) })
+	fetching.Go(func() { stop(m.runMemberPolls(runCtx, fetcher.remote)) })
 	fetching.Go(func() {
 		stop(wait.Until(runCtx, asOfBlocks*fetcher.remote.Genesis.Ledger.BlockInterval(), func() (bool, error) {
 			return false, fetcher.advanceAsOf(runCtx, fetcher.remote.Ledger.GetFinalHeader)

@@ -8,11 +8,11 @@ import (
 	"github.com/tallyrod/tallyrod/internal/operations/mirror"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
-	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // ExportMirror is Export for every valid write that a mirror holds. It needs no network, so it
-// cannot tell which of the last writes were saved after the mirror stopped, and omits none.
+// cannot tell which of the last writes were saved after the mirror stopped, and omits none, except
+// with AllowIncomplete those that may follow a withheld deletion or owner policy.
 func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOptions) (*Manifest, error) {
 	if source.GetHead().Size == 0 && source.Store.GetStatus().KeyCount == 0 {
 		return nil, fmt.Errorf("the mirror has not loaded generation %d yet", source.Log.Generation)
@@ -20,9 +20,14 @@ func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOpti
 	if err := source.CheckComplete(); err != nil && !options.AllowIncomplete {
 		return nil, err
 	}
+	trustedSize, err := source.FindTrustedSize()
+	if err != nil && !options.AllowIncomplete {
+		return nil, err
+	}
 	return runExport(ctx, options, func(_ string, write func(State) error) error {
-		overlay := source.NewOverlay()
-		if err := source.VisitPending(0, wire.MaxUint, func(page *follow.Page) error {
+		overlay, head := source.NewOverlay(), source.Store.GetStatus().Head
+		if err := source.VisitPending(0, trustedSize, func(page *follow.Page) error {
+			head = page.End
 			return overlay.ApplyPage(page, func(uint64, *protocol.Write, string) {})
 		}); err != nil {
 			return err
@@ -31,7 +36,7 @@ func ExportMirror(ctx context.Context, source *mirror.Mirror, options ExportOpti
 		if err != nil {
 			return err
 		}
-		state := State{Log: source.Log.ID, Head: source.GetHead(), StateRoot: root, AsOf: source.GetAsOf(), VisitRecords: overlay.VisitRecords}
+		state := State{Log: source.Log.ID, Head: head, StateRoot: root, AsOf: source.GetAsOf(), VisitRecords: overlay.VisitRecords}
 		if options.AllowIncomplete {
 			if err := state.omitMissingValues(overlay, options.OnOmit); err != nil {
 				return err

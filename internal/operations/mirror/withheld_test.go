@@ -1,0 +1,37 @@
+package mirror
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
+)
+
+func TestTrustedSizeFollowsTheMembers(t *testing.T) {
+	m := openMirror(t, Options{Path: t.TempDir()})
+	defer m.Close()
+	deletion, policy := aggregator.Status{Status: audit.Status{WithheldKey: "key"}}, aggregator.Status{Suspension: audit.SuspensionPolicyWithheld}
+	var cosignedSize uint64
+	for _, step := range []struct {
+		name         string
+		statuses     []aggregator.Status
+		expectedSize uint64
+	}{
+		{"one member overstates its size", []aggregator.Status{{CosignedSize: 900}, {CosignedSize: 7}, {CosignedSize: 8}, {}}, wire.MaxUint},
+		{"one member claims a withholding", []aggregator.Status{deletion, {}, {}, {}}, wire.MaxUint},
+		{"two members claim it", []aggregator.Status{deletion, deletion, {CosignedSize: 900}, {}}, 7},
+		{"no member answers", make([]aggregator.Status, 4), 7},
+		{"a quorum cosigns again", []aggregator.Status{deletion, {CosignedSize: 20}, {CosignedSize: 21}, {CosignedSize: 22}}, wire.MaxUint},
+		{"a policy is withheld", []aggregator.Status{policy, policy, {}, {}}, 20},
+	} {
+		var err error
+		cosignedSize, err = m.recordMemberStatuses(make(protocol.AggregatorGroup, 4), step.statuses, cosignedSize)
+		expectNoError(t, err)
+		if size, err := m.FindTrustedSize(); size != step.expectedSize || errors.Is(err, ErrWithheld) != (size != wire.MaxUint) {
+			t.Errorf("%s: the size is %d, with error %v; expected %d", step.name, size, err, step.expectedSize)
+		}
+	}
+}
