@@ -54,7 +54,12 @@ func newMigrateCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.SkipUnconfirmedEntries, "skip-unconfirmed-entries", false, "go on without the unconfirmed entries that the old servers do not provide within a minute")
 	command.Flags().BoolVar(&options.WithoutAggregators, "without-aggregators", false, "go on without 2f+1 aggregators, although confirmed writes that were not saved may be lost")
 	command.Flags().BoolVar(&mirrorOptions.TrustsProvider, "trust-provider", false, "take a server's records if no aggregator is left to verify them, although the provider could undo saved writes")
+	ambiguousAction := command.Flags().String("ambiguous-records", "", "`action` for the records that a stolen key may have written behind its withheld revocation, if no node has the saved state: keep or delete")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := checkKeepOrDelete("--ambiguous-records", *ambiguousAction); err != nil {
+			return err
+		}
+		options.KeepAmbiguousRecords, options.DeleteAmbiguousRecords = *ambiguousAction == actionKeep, *ambiguousAction == actionDelete
 		description, err := node.LoadYAML[deployment.Description](arguments[0])
 		if err != nil {
 			return markUsageError(err)
@@ -92,7 +97,10 @@ func newMigrateCommand() *cobra.Command {
 func explainMigrationError(err error, withoutAggregators bool) error {
 	_, isMissing := errors.AsType[*migration.MissingValuesError](err)
 	_, isConflict := errors.AsType[*migration.ConflictError](err)
+	_, isAmbiguous := errors.AsType[*migration.AmbiguousRecordsError](err)
 	switch {
+	case isAmbiguous:
+		return fmt.Errorf("%w\nRun the command again when every aggregator answers. If all have, --ambiguous-records delete deletes these keys, saved writes included, and --ambiguous-records keep keeps them, a thief's writes included", err)
 	case isMissing:
 		return fmt.Errorf("%w\nRun the command again when a node that has them answers. If none will, --delete-missing-values deletes these keys, and their publishers write them again", err)
 	case errors.Is(err, migration.ErrUnconfirmedEntries):
@@ -114,6 +122,9 @@ func printMigration(command *cobra.Command, successor *deployment.Deployment, ke
 		counts[migration.OutcomeForced], filepath.Join(successor.Directory, migration.LaterWritesFileName))}
 	if count := counts[migration.OutcomeUnauthorized]; count > 0 {
 		lines = append(lines, fmt.Sprintf("%d unconfirmed writes of a replaced owner key, or under an owner policy that the ledger never had, are left out as %q.", count, migration.OutcomeUnauthorized))
+	}
+	if count := counts[migration.OutcomeAmbiguous]; count > 0 {
+		lines = append(lines, fmt.Sprintf("%d records are %q, because a stolen key may have written them.", count, migration.OutcomeAmbiguous))
 	}
 	if count := counts[migration.OutcomeVoided]; count > 0 {
 		lines = append(lines, fmt.Sprintf("%d deletions or revocations are %q, because their key was replaced first. Their records remain; delete those that a thief did not request.", count, migration.OutcomeVoided))

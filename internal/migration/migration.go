@@ -49,6 +49,9 @@ type Options struct {
 	// DeleteConflictingKeys deletes the keys of a ConflictError. It is off by default because a further aggregator's last
 	// head may still decide them; turn it on when all that will ever answer have (journal/bug-migration-split-heads.md).
 	DeleteConflictingKeys bool
+	// DeleteAmbiguousRecords and KeepAmbiguousRecords decide on the keys of an AmbiguousRecordsError. Both are off by default because the first may delete
+	// saved writes and the second may keep a thief's; turn one on if no node or mirror has the saved state (journal/bug-migration-from-the-latest-listing.md).
+	DeleteAmbiguousRecords, KeepAmbiguousRecords bool
 	// WithoutAggregators goes on without the last heads of 2f+1 aggregators. It is off by default because the successor may
 	// then lack confirmed writes that were not saved; turn it on when they are gone for good (journal/migration.md).
 	WithoutAggregators bool
@@ -218,9 +221,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	m.exclusions = newExclusions(log.Configurations, responses, m.remote.GetFinalState().LatestLog().GetSignedPolicy())
 	state, branches, err := m.fetchUnsaved(ctx, network, base, &log, lastHeads, signedSize)
 	if err == nil {
-		if state.exclusions = m.exclusions; m.mayStoreExcludedWrites(state) {
-			m.Mirror.Logger.Warn("the nodes retain only a state beyond the saved head, which may have writes that a withheld owner policy or deletion forbids; check the records of the replaced or revoked keys")
-		}
+		state.exclusions = m.exclusions
 		state, err = replayWithValues(ctx, network, state, branches)
 	}
 	if err == nil {
@@ -234,6 +235,9 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	if err == nil {
 		err = state.applyVoidedDeletions(log.Configurations, responses, m.OwnerKey)
+	}
+	if err == nil {
+		err = m.resolveAmbiguousRecords(state)
 	}
 	if err != nil {
 		return nil, errors.Join(err, errors.Join(problems...))
