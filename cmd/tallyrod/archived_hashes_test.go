@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
+	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -71,6 +74,8 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	resume()
 	c.expectItem(phone, "demo/key", 2, "value")
 
+	c.checkStatusOfLostHashes(storage, receipt.Index)
+
 	// A wiped server copies the archived hashes from its peers, and a wiped aggregator from its sources.
 	// The servers' bucket has lost them, so those peers first fetch them from an aggregator.
 	lostNames := slices.DeleteFunc(storage.ListObjects("/hashes/"), func(name string) bool { return strings.Contains(name, string(deployment.RoleAggregator)) })
@@ -92,4 +97,36 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	}
 	c.waitUntilConsistent(reader, 0)
 	c.expectNoError(c.cluster.CheckExits())
+}
+
+// checkStatusOfLostHashes deletes the hashes from every bucket, and then restores them. A proof of the entry at index needs them.
+func (c *ownerCluster) checkStatusOfLostHashes(storage *s3test.Server, index uint64) {
+	contents := map[string][]byte{}
+	for _, name := range storage.ListObjects("/hashes/") {
+		object, err := storage.Client.GetObject(c.Context(), storage.Config.Bucket, name, minio.GetObjectOptions{})
+		c.expectNoError(err)
+		contents[name], err = io.ReadAll(object)
+		c.expectNoError(err)
+		c.expectNoError(storage.Client.RemoveObject(c.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
+	}
+	injectFault(c.T, c.cluster, devnet.Fault{Kind: devnet.FaultRestart}) // It empties the caches.
+	var sources []follow.Source
+	for _, n := range c.cluster.ListNodes(deployment.RoleServer) {
+		sources = append(sources, c.newSource(n))
+	}
+	waitForStatus := func(isLost bool) {
+		testutil.WaitUntil(c.T, commandTimeout, fmt.Sprint("status names lost hashes: ", isLost), func() bool {
+			for _, source := range sources {
+				_ = source(protocol.RouteProof, &protocol.ProofRequest{Positions: []uint64{index, index + 1}}, new(protocol.ProofResponse)) // The status has the result.
+			}
+			output, _ := c.newCommand("status --json").Output()
+			return len(output) > 0 && strings.Contains(string(output), "hashes_lost") == isLost
+		})
+	}
+	waitForStatus(true)
+	for name, content := range contents {
+		_, err := storage.Client.PutObject(c.Context(), storage.Config.Bucket, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+		c.expectNoError(err)
+	}
+	waitForStatus(false)
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/api"
+	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
@@ -16,6 +18,28 @@ import (
 
 // hashGroupTimeout allows an aggregator to read a group from its own bucket, and to send its 2 MiB.
 const hashGroupTimeout = 20 * time.Second
+
+// lostHashGroups has the groups that neither the bucket nor an aggregator provided at their last read.
+type lostHashGroups struct{ groups sync.Map }
+
+func (l *lostHashGroups) countGroups() (groupCount int) {
+	for range l.groups.Range {
+		groupCount++
+	}
+	return groupCount
+}
+
+// newHashArchive returns the reader of the bucket's log hashes, which repairs a lost group.
+func (r *replica) newHashArchive(ctx context.Context) directory.HashArchive {
+	readArchive := r.bucket.NewRepairingHashArchive(ctx, r.fetchHashGroup)
+	return func(group uint64, offset, byteCount int) ([]byte, error) {
+		content, err := readArchive(group, offset, byteCount)
+		if err == nil {
+			r.lostHashes.groups.Delete(group)
+		}
+		return content, err
+	}
+}
 
 // fetchHashGroup returns the log hashes of a group that the bucket has lost. It verifies them against their root on the local disk.
 func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
@@ -38,6 +62,7 @@ func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
 			return content, nil
 		}
 	}
+	r.lostHashes.groups.Store(group, true)
 	return nil, fmt.Errorf("no aggregator has provided hash group %d; if none has it, have the owner run `tallyrod migrate`: %w", group, err)
 }
 

@@ -68,6 +68,7 @@ type replica struct {
 	edges      atomic.Pointer[protocol.EdgeList]
 	tickSizes  tickSizes
 	quotaStart quotaStart
+	lostHashes lostHashGroups
 	// bucket and values are nil without Config.ObjectStorage.
 	bucket *objectstore.Bucket
 	values *objectstore.Values
@@ -216,7 +217,7 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 		if r.bucket, err = objectstore.NewBucket(*r.config.ObjectStorage, r.log.ID, r.node.Registry); err != nil {
 			return node.ConfigError{Err: fmt.Errorf("object_storage: %w", err)}
 		}
-		options.HashArchive = r.bucket.NewRepairingHashArchive(ctx, r.fetchHashGroup)
+		options.HashArchive = r.newHashArchive(ctx)
 		options.ShareBlobs = func(local values.BlobStore) values.SharedBlobStore {
 			r.values = r.bucket.NewValues(ctx, local)
 			r.values.RunIfMovable = r.runIfValueIsSaved

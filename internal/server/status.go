@@ -46,6 +46,8 @@ type Status struct {
 	LacksValues bool `json:"lacks_values,omitempty"`
 	// LostValueCount counts the current values that neither the bucket nor any peer has.
 	LostValueCount int `json:"lost_value_count,omitempty"`
+	// LostHashGroupCount counts the groups of old log hashes that neither the bucket nor an aggregator provided at their last read.
+	LostHashGroupCount int `json:"lost_hash_group_count,omitempty"`
 	// Reason says why the replica does not serve requests; it is empty when it does.
 	Reason string `json:"reason,omitempty"`
 	// Voters are those of the committed membership.
@@ -67,6 +69,7 @@ func (r *replica) getStatus() Status {
 		ReadCount: node.ReadCounter(r.metrics.reads), WriteCount: node.ReadCounter(r.metrics.writes),
 		ConfirmedCount: node.ReadCounter(r.metrics.confirmed), UnconfirmedCount: node.ReadCounter(r.metrics.unconfirmed),
 		CosigningLagSeconds: r.confirmer.getStatus().Lag.Seconds(), LacksValues: r.findValueProblem() != "", LostValueCount: r.countLostValues(),
+		LostHashGroupCount: r.lostHashes.countGroups(),
 	}
 	if state.Leader == r.key {
 		status.Role = RoleLeader

@@ -42,6 +42,7 @@ var (
 	retired             = Kind{"retired", Critical, "The log is retired and has no successor", "Retired"}
 	noConfirmation      = Kind{"no_confirmation", Critical, "Operations are not confirmed", "No confirmations"}
 	valuesLost          = Kind{"values_lost", Critical, "The provider has lost values", "Lost values"}
+	hashesLost          = Kind{"hashes_lost", Critical, "The provider has lost log hashes", "Lost log hashes"}
 	serverDown          = Kind{"server_down", Warning, "A server does not serve", "Server not serving"}
 	aggregatorDown      = Kind{"aggregator_down", Warning, "An aggregator is down", "Missing aggregators"}
 	diskLow             = Kind{"disk_low", Warning, "An aggregator is low on disk space", "Missing aggregators"}
@@ -54,7 +55,7 @@ var (
 // Kinds lists every kind, each cause before its consequences.
 var Kinds = []Kind{
 	convicted, ledgerUnreachable, ledgerRefusesWrites, ledgerStalled, noServer, noAggregatorQuorum, writeWithheld, unverified, verdictLate, retired,
-	noConfirmation, valuesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
+	noConfirmation, valuesLost, hashesLost, serverDown, aggregatorDown, diskLow, validatorDown, nodeNotReady, validatorOutdated, clockBehind,
 }
 
 // Problem is one finding.

@@ -26,6 +26,9 @@ func (d *Diagnosis) checkServers(o *Observation) {
 	if affected, _ := splitReports(o.Servers, func(status *server.Status) bool { return status.LostValueCount > 0 }); len(affected) > 0 {
 		d.addProblemf(valuesLost, "a server reports %d current values that neither the bucket nor any replica has", affected[0].LostValueCount)
 	}
+	if affected, _ := splitReports(o.Servers, func(status *server.Status) bool { return status.LostHashGroupCount > 0 }); len(affected) > 0 {
+		d.addProblemf(hashesLost, "a server reports %d groups that neither the bucket nor any aggregator has provided, so clients with older views fail", affected[0].LostHashGroupCount)
+	}
 	d.checkRestart(o)
 }
 
