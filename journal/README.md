@@ -92,6 +92,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Without aggregators, restarted servers gave their data to nobody](bug-restarted-servers-keep-their-data.md)
 - Bug: [Restored voters loaded nothing after two aggregators were rebuilt](bug-restore-needs-a-quorum-of-holders.md)
 - [What a restore of the voters cannot do](restore-limits.md)
+- Bug: [A voter on a backup of an earlier cluster never served](bug-voter-on-a-backup-of-an-earlier-cluster.md)
 
 ## Load, overload and the network
 
@@ -297,6 +298,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [`Close` did not end running calls](bug-close-leaves-calls-running.md)
 - Bug: [A conditional write got a conflict while the key had the expected version](bug-conflict-at-the-expected-version.md)
 - Bug: [Five documented guards were missing](bug-missing-input-guards.md)
+- Bug: [The contract took a server key of small order](bug-contract-takes-a-server-key-of-small-order.md)
 - Bug: [A relay with old progress records holds a saved write](bug-old-progress-holds-a-saved-write.md)
 - Bug: [Concurrent puts collapsed on the client's commit mutex](bug-puts-collapse-on-the-commit-mutex.md)
 - Bug: [The time in `ssh-agent` counted as a failure of the service](bug-signer-time-counts-as-outage.md)
@@ -358,6 +360,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A relay could hold a status across a device's sleep](bug-status-held-across-a-sleep.md)
 - Bug: [`status KEY` hid a conviction and sent writes to the convicted provider](bug-status-ignores-conviction.md)
 - Bug: [`status` reported nothing after a bucket had lost values](bug-status-misses-lost-values.md)
+- Bug: [`status` showed no problem after every copy of some log hashes was lost](bug-status-misses-lost-log-hashes.md)
 - Bug: [`status` showed no problem while nothing was saved](bug-status-misses-stalled-saving.md)
 - Bug: [`status` reported no problem while a node was not ready](bug-status-misses-unready-nodes.md)
 - Bug: [`status KEY` printed unconfirmed results by default](bug-status-weakens-default-policy.md)
@@ -432,6 +435,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A running client never forced a deletion whose call had ended](bug-pending-deletion-is-never-forced.md)
 - Bug: [A commented-out publisher was registered](bug-publisher-list-registers-a-comment.md)
 - Bug: [A convicted log served a put from after its publisher's revocation](bug-put-before-a-revocation-of-a-convicted-log.md)
+- Bug: [A mirror's offline export had the puts behind a withheld revocation](bug-mirror-export-behind-a-withheld-revocation.md)
+- Bug: [Rebuilt aggregators forgot that a convicted log had applied a revocation late](bug-rebuilt-members-forget-a-late-revocation.md)
+- Bug: [A revocation reported success and left the restored records of the stolen key](bug-revocation-after-a-restore.md)
 - Bug: [After two members were rebuilt, a migration kept a thief's puts](bug-rebuilt-members-forgot-a-withheld-size.md)
 - Bug: [One refused read stopped `revoke --delete-records`](bug-refused-read-stops-record-deletion.md)
 - Bug: [The roots' approvals of a replaced proposal stayed valid](bug-replaced-proposal-replayed.md)
@@ -472,6 +478,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A second migration accepted the signing key that the first rotated out](bug-migration-reused-key.md)
 - Bug: [A download of over 10 minutes could not be recovered](bug-migration-slow-listing.md)
 - Bug: [A provider made `migrate` discard a confirmed revocation](bug-migration-split-heads.md)
+- Bug: [A migration from the latest listing kept a thief's writes](bug-migration-from-the-latest-listing.md)
 - Bug: [`migrate` called saved values missing when servers were slow or silent](bug-migration-timeouts.md)
 - Bug: [`migrate` failed after the retirement if the aggregators' disks had been replaced](bug-migration-unretained-entries.md)
 - Bug: [An attested read had no proof after a key rotation](bug-no-proof-after-rotation.md)

@@ -55,6 +55,8 @@ type restoreTrial struct {
 	voters       []*deployment.Node
 	addedVoter   *addedNode
 	addedProcess *backgroundProcess
+	// keepsAddedDisk says that the restore leaves addedVoter running.
+	keepsAddedDisk bool
 }
 
 // restoreProcedure is what happens between a backup of the voters and their restore.
@@ -72,6 +74,7 @@ func listRestoreProcedures() map[string]restoreProcedure {
 			injectFault(r.T, r.cluster, devnet.Fault{Kind: devnet.FaultWipeDisk, Role: deployment.RoleServer, Count: len(r.voters)})
 			r.voters = r.voters[1:] // The first one keeps its disk, which has the new Raft history.
 		}},
+		"replace_server_and_start_from_empty_disks": {run: (*restoreTrial).replaceCluster},
 		"exchange_groups": {groupCount: 2, run: func(r *restoreTrial) {
 			r.editNodeList(func(nodes *nodeList) { slices.Reverse(nodes.AggregatorGroups) })
 			r.runCommand("configure nodes.yaml --config owner.yaml --wait handover")
@@ -116,6 +119,31 @@ func (r *restoreTrial) replaceServer() {
 	r.waitUntilReady(added.endpoint)
 	r.editNodeList(func(nodes *nodeList) { nodes.Servers[0] = added.endpoint })
 	r.runCommand("configure nodes.yaml --config owner.yaml")
+}
+
+// replaceCluster replaces a server and starts all voters from empty disks, which gives them another cluster ID than their backups have.
+func (r *restoreTrial) replaceCluster() {
+	replacedKey := r.voters[0].PublicKey
+	r.replaceServer()
+	restartAll, configPaths := r.stopNodes(r.voters...), []string{r.getPath(r.addedVoter.name + ".yaml")}
+	for _, n := range r.voters {
+		r.expectNoError(os.RemoveAll(n.DataDirectory()))
+		configPaths = append(configPaths, n.ConfigPath())
+	}
+	for _, path := range configPaths {
+		editYAML(r.ownerCluster, path, path, func(config *server.Config) {
+			config.Peers = slices.DeleteFunc(config.Peers, func(peer node.PeerConfig) bool { return peer.PublicKey == replacedKey })
+		})
+	}
+	r.wipeAddedVoter()
+	restartAll()
+	r.keepsAddedDisk = true
+}
+
+func (r *restoreTrial) wipeAddedVoter() {
+	r.addedProcess.stopWith(syscall.SIGKILL)
+	r.expectNoError(os.RemoveAll(r.getPath(r.addedVoter.name + "-data")))
+	r.addedProcess = r.startProcess("server --config " + r.addedVoter.name + ".yaml")
 }
 
 // replaceAggregators replaces the first one and then the others, whose replay then finds certificates of an unknown configuration.
@@ -184,10 +212,8 @@ func (r *restoreTrial) backUpVoters() (restore func()) {
 			r.expectNoError(os.RemoveAll(n.DataDirectory()))
 			r.expectNoError(os.Rename(getBackupPath(n), n.DataDirectory()))
 		}
-		if added := r.addedVoter; added != nil {
-			r.addedProcess.stopWith(syscall.SIGKILL)
-			r.expectNoError(os.RemoveAll(r.getPath(added.name + "-data")))
-			r.startProcess("server --config " + added.name + ".yaml")
+		if r.addedVoter != nil && !r.keepsAddedDisk {
+			r.wipeAddedVoter()
 		}
 		if len(r.voters) == 2 && r.addedVoter == nil {
 			testutil.WaitUntil(r.T, commandTimeout, "the third voter stops serving", func() bool {

@@ -19,6 +19,10 @@ func (c *Core) finishIncompleteRound() {
 	hasMajority := 2*len(absent) < len(newest.Voters)
 	// A new voter may know a later membership, in which the others here are a minority.
 	areReplaced := newest.MembershipIndex > 0 && c.configured.Version > 0 && c.configured.Version >= newest.MembershipVersion && len(absentConfigured) == 0
+	if isReplaced, isSuperseded := c.judgeOtherCluster(); isReplaced {
+		r.absence, r.refusal, r.isSuperseded = "", RefusalAbandoned, isSuperseded
+		return
+	}
 	switch {
 	case areReplaced && hasMajority && r.audit.HoldsSignedEntries:
 		outcome := evaluateAnswers(c.config.Key, r.answers, absent...)
@@ -32,6 +36,23 @@ func (c *Core) finishIncompleteRound() {
 	default:
 		r.absence = fmt.Sprintf("recovery needs every voter: start each, on an empty disk if necessary, or have the owner run `tallyrod migrate`; no answer from %s", absent)
 	}
+}
+
+// judgeOtherCluster reports whether this disk is of an earlier cluster: every configured voter has answered, and they are the voters of
+// another cluster but not of this one. As after a restore, the disk is superseded if one of that cluster has a store at least as large.
+func (c *Core) judgeOtherCluster() (isReplaced, isSuperseded bool) {
+	r := &c.recovery
+	if r.outcome != nil || c.applied.Index == 0 || !r.audit.HoldsSignedEntries || hasSameKeys(findNewestAnswer(c.config.Key, r.answers).Voters, c.configured.Voters) {
+		return false, false
+	}
+	for _, key := range c.listAbsentVoters(c.configured.Voters) {
+		answer, found := r.otherClusterAnswers[key]
+		if !found || !hasSameKeys(answer.Voters, c.configured.Voters) {
+			return false, false
+		}
+		isReplaced, isSuperseded = true, isSuperseded || answer.LogSize >= r.audit.LogSize
+	}
+	return isReplaced, isSuperseded
 }
 
 func (c *Core) listAbsentVoters(voters []protocol.PublicKey) []protocol.PublicKey {

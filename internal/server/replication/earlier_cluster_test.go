@@ -1,30 +1,42 @@
 package replication
 
 import (
-	"fmt"
 	"testing"
 
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // After the backups of voters a and b, n has replaced c. A start from empty disks then gave n the ClusterID of the new voters.
 func TestVoterOnABackupOfAnEarlierClusterRecovers(t *testing.T) {
-	configured, audit := Membership{Version: 2, Voters: makeKeys("abn")}, AuditState{HoldsSignedEntries: true}
-	checkRecovery := func(hasNewClusterID bool) error {
-		restored, peer, current := newRestoredCore(t, 'a', 2, 5, configured, audit), newRestoredCore(t, 'b', 2, 5, configured, audit), newRestoredCore(t, 'n', 7, 9, configured, audit)
-		for _, c := range []*recoveringCore{restored, peer, current} {
-			c.clusterID = deriveClusterID(protocol.Hash{}, makeKeys("abc"))
+	configured := Membership{Version: 2, Voters: makeKeys("abn")}
+	for name, test := range map[string]struct {
+		ownVoters, otherVoters    string
+		otherLogSize              uint64
+		signsUnconfirmed          bool
+		isPeerSilent              bool
+		isAbandoned, isSuperseded bool
+	}{
+		"later cluster":                  {ownVoters: "abc", otherVoters: "abn", otherLogSize: 50, isAbandoned: true, isSuperseded: true},
+		"smaller store":                  {ownVoters: "abc", otherVoters: "abn", otherLogSize: 49, isAbandoned: true},
+		"signs without a quorum":         {ownVoters: "abc", otherVoters: "abn", otherLogSize: 50, signsUnconfirmed: true},
+		"a configured voter is silent":   {ownVoters: "abc", otherVoters: "abn", otherLogSize: 50, isPeerSilent: true},
+		"other cluster has other voters": {ownVoters: "abc", otherVoters: "xyn", otherLogSize: 50},
+		"own cluster has the new voters": {ownVoters: "abn", otherVoters: "abn", otherLogSize: 50},
+	} {
+		audit := AuditState{HoldsSignedEntries: !test.signsUnconfirmed, LogSize: 50}
+		restored, peer := newRestoredCore(t, 'a', 2, 5, configured, audit), newRestoredCore(t, 'b', 2, 5, configured, audit)
+		for _, c := range []*recoveringCore{restored, peer} {
+			c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index + 1, Membership{Version: 1, Voters: makeKeys(test.ownVoters)}, deriveClusterID(protocol.Hash{}, makeKeys("abc"))})
 		}
-		if hasNewClusterID {
-			current.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index, Membership{Voters: configured.Voters}, deriveClusterID(protocol.Hash{}, configured.Voters)})
+		other, otherVoters := newRestoredCore(t, 'n', 7, 9, configured, AuditState{LogSize: test.otherLogSize}), makeKeys(test.otherVoters)
+		other.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index + 1, Membership{Voters: otherVoters}, deriveClusterID(protocol.Hash{}, otherVoters)})
+		if test.isPeerSilent {
+			restored.runRounds(other)
+		} else {
+			restored.runRounds(peer, other)
 		}
-		restored.runRounds(peer, current)
-		if status := restored.GetStatus(); restored.recovery.outcome == nil && !status.IsSuperseded {
-			return fmt.Errorf("every configured voter has answered, and the refusal is %q; expected an outcome or a superseded store", status.RecoveryRefusal)
+		if status := restored.GetStatus(); status.IsAbandoned != test.isAbandoned || status.IsSuperseded != test.isSuperseded || restored.recovery.outcome != nil {
+			t.Errorf("%s: IsAbandoned is %t, IsSuperseded is %t, the refusal is %q and the outcome is %v", name, status.IsAbandoned, status.IsSuperseded, status.RecoveryRefusal, restored.recovery.outcome)
 		}
-		return nil
 	}
-	testutil.RequireNoError(t, checkRecovery(false))
-	testutil.ExpectFailure(t, checkRecovery(true))
 }

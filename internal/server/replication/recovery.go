@@ -99,6 +99,8 @@ type recovery struct {
 	// awaited has the peers whose answer can still count for the round.
 	awaited map[protocol.PublicKey]bool
 	answers map[protocol.PublicKey]recoveryAnswer
+	// otherClusterAnswers has those of the round that are of this log, but do not count because of their ClusterID.
+	otherClusterAnswers map[protocol.PublicKey]recoveryAnswer
 	// isRepetition says that the previous round was sufficient too.
 	isRepetition bool
 	// isColdStart is that of the round's requests.
@@ -233,6 +235,7 @@ func (c *Core) startRecoveryRound(isRepetition, isColdStart bool) {
 	r := &c.recovery
 	r.round, r.incarnation, r.isRepetition, r.isColdStart, r.nextTime = r.round+1, c.incarnations[c.id], isRepetition, isColdStart, c.now+QueryTimeout
 	r.awaited, r.answers = map[protocol.PublicKey]bool{}, map[protocol.PublicKey]recoveryAnswer{c.config.Key: c.makeRecoveryAnswer()}
+	r.otherClusterAnswers = map[protocol.PublicKey]recoveryAnswer{}
 	for _, key := range c.configured.peers {
 		r.awaited[key] = true
 		c.effects.Queries = append(c.effects.Queries, Query{key, encodeCBOR(recoveryRequest{r.incarnation, isColdStart, c.config.LogID, r.committed}), r.round})
@@ -250,7 +253,10 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 		r.nextTime = now
 	}
 	var answer recoveryAnswer
-	if cbor.Unmarshal(data, &answer) != nil || c.isOtherLog(answer.LogID) || c.isOfOtherCluster(&answer) {
+	if cbor.Unmarshal(data, &answer) != nil || c.isOtherLog(answer.LogID) {
+		return
+	} else if c.isOfOtherCluster(&answer) {
+		r.otherClusterAnswers[query.To] = answer
 		return
 	}
 	if known := answer.Incarnations[c.id]; known > r.incarnation {
