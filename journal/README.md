@@ -568,6 +568,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Testing and method
 
+- [Fitting every restore procedure into CI](ci-duration.md)
 - [The independent check of release 0.4](final-check-0.4.md)
 - [Old reproductions, the upgrade and the test suite before release 0.4](checks-before-0.4.md)
 - [Adaptive adversary](adaptive-adversary.md)

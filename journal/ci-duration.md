@@ -1,0 +1,23 @@
+# Fitting every restore procedure into CI
+
+**Problem.** CI took 32.7 minutes on 32 cores, against a limit of 30, and skipped `TestRestoreAfterRotation` and all but two procedures of `TestRestoreAfterProcedure`.
+
+That run's step times were not kept. So each test of `cmd/tallyrod` was timed alone, on 8 cores that other work also used. The durations are upper bounds.
+
+| Tests | Count | Sum of durations | CPU time | Of the durations, in tests that are not parallel |
+| --- | --- | --- | --- | --- |
+| `TestLong…` | 61 | 1,876 s | 1,847 s | 140 s |
+| The others | 116 | 1,705 s | 1,601 s | 195 s |
+
+A test uses about one core. Under the race detector, four of them took 0.9 to 2.4 times as long, with 1.3 to 2.2 cores. The second phase ran four of each kind at once, so it used under half of the machine.
+
+| Change | Calculated gain |
+| --- | --- |
+| 7 process tests at once instead of 4, in both jobs | 4 minutes |
+| The two scenario tests run under the race detector beside the last phase. They are not parallel, so all other tests of the package waited for them | 3 minutes |
+| The simulator's job, which has `nice` and no deadlines, may continue through the second phase | The time by which its last mutants outlasted the first phase, which is unknown |
+| A job with every restore procedure, in the second phase | No cost: it takes about 4 minutes, and that phase about 8 |
+
+No test was dropped, and no test's limit changed. `.ci/run` now ends with each job's start and end.
+
+**Rejected.** A shared phase for the process tests and the other CPU-bound jobs: the nodes once could not carry their load there. One process test per core: several [fail with under a free core each](bug-tests-on-starved-cores-and-slow-disks.md).
