@@ -500,6 +500,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [If a successor's servers never started, its aggregators provided nothing](bug-unstarted-successor.md)
 - Bug: [A migration could lose a confirmed write after disk losses](bug-wiped-members-give-last-heads.md)
 - Bug: [An outage during a migration leaves an unconfirmed checkpoint `unverified`](bug-unconfirmed-checkpoint-of-a-frozen-log.md)
+- Bug: [A member with an empty disk blocked the migration of a split log](bug-wiped-member-blocks-a-split-migration.md)
 - Bug: [A log that was retired while empty stayed `unverified`](bug-log-retired-while-empty.md)
 - Bug: [A deletion that a migration had applied was forced again](bug-forced-deletion-repeats-after-migration.md)
 - Bug: [One aggregator could stall a migration after the retirement](bug-invented-head-stalled-a-migration.md)

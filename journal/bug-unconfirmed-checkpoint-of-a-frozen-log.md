@@ -25,7 +25,8 @@ The first guess was that a recovering voter kept the servers down for ever. It o
 | It takes one up to the size of the largest view that the ledger had at the freeze | Would cover this seed, but no view that is bundled later, and bundles come once an epoch. It needs new state and a new rules version. Not built |
 | Members vouch for their last heads | [Rejected before](bug-retired-log-unverified.md) |
 
-**Change.** Only the simulator's check. It accepts `unverified` as the last verdict if the provider has `signs_unconfirmed`, the log is frozen below its last checkpoint, every confirmed operation is committed, and no leader ever saw the log retired but not yet frozen.
+**Change.** Only the simulator's check. It accepts `unverified` as the last verdict if the provider has `signs_unconfirmed`, the log is frozen below a view on the ledger that no quorum has cosigned, and no leader ever saw the log retired but not yet frozen.
+Its first version asked instead that every confirmed operation was committed, and failed 1 of 20 runs of the schedule. A member posts only its latest checkpoint, and none if that is unconfirmed. An earlier one would change no verdict, and the last heads have its writes.
 The old check had also caught servers that sign for a retired log, but only by that verdict. A new rule fails at such a signature, and at one before the server has seen the ledger.
 
 **Tests.** The workload `retirement` has three schedules that do not depend on the random stream, and two mutants. `TestUnconfirmedCheckpointIsCoveredAfterAnOutageUntilTheFreeze` is the expected failure: its aggregators hold the checkpoint before the freeze, so a new rule could cover it.

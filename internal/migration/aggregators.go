@@ -57,6 +57,42 @@ func hasQuorum(configurations []protocol.LogConfiguration, heads []memberHead) b
 	})
 }
 
+// hasSufficientHeads is hasQuorum once the wait for the members has ended. It also excuses those for which isCatchingUp returns true.
+func hasSufficientHeads(configurations []protocol.LogConfiguration, heads []memberHead, isCatchingUp func(protocol.Endpoint) bool) bool {
+	for index, configuration := range configurations {
+		if hasQuorum(configurations[index:index+1], heads) {
+			continue
+		}
+		var headCount, catchingUpCount int
+		for member, endpoint := range configuration.AggregatorGroups[0] {
+			if slices.ContainsFunc(heads, func(last memberHead) bool {
+				return last.ConfigurationSequence == configuration.Sequence && last.Member == uint64(member)
+			}) {
+				headCount++
+			} else if isCatchingUp(endpoint) {
+				catchingUpCount++
+			}
+		}
+		if !audit.HasEveryRetainedHead(configuration.AggregatorGroups[0], headCount, catchingUpCount) {
+			return false
+		}
+	}
+	return true
+}
+
+// checkHeads returns ErrNoQuorum unless hasSufficientHeads holds for the members' current statuses.
+func (m *migration) checkHeads(ctx context.Context, logID protocol.Hash, heads []memberHead) error {
+	if hasSufficientHeads(m.configurations, heads, func(member protocol.Endpoint) bool {
+		ctx, cancel := context.WithTimeout(ctx, tieBreakTimeout)
+		defer cancel()
+		status, err := m.fetchStatus(ctx, member, logID)
+		return err == nil && status.IsRecovered && status.IsCatchingUp
+	}) {
+		return nil
+	}
+	return ErrNoQuorum
+}
+
 // includesQuorums reports whether nodes has 2f+1 members of group 0 of each of configurations.
 func includesQuorums(configurations []protocol.LogConfiguration, nodes []protocol.Endpoint) bool {
 	return !slices.ContainsFunc(configurations, func(configuration protocol.LogConfiguration) bool {
@@ -68,8 +104,8 @@ func includesQuorums(configurations []protocol.LogConfiguration, nodes []protoco
 var errUncertain = errors.New("it has lacked a peer's entries since its start, and may have an old disk; with over f such members, every member must answer")
 
 // checkAggregators requires a quorum of each configuration that could sign a last head, without which a retirement could not be completed.
-func (m *migration) checkAggregators(ctx context.Context, logID protocol.Hash) error {
-	ctx, cancel := context.WithTimeout(ctx, retirementTimeout)
+func (m *migration) checkAggregators(parent context.Context, logID protocol.Hash) error {
+	ctx, cancel := context.WithTimeout(parent, retirementTimeout)
 	defer cancel()
 	members := mirror.ListAggregators(m.configurations)
 	problems := make([]error, len(members))
@@ -92,21 +128,29 @@ func (m *migration) checkAggregators(ctx context.Context, logID protocol.Hash) e
 			}
 		})
 	}
-	if calls.Wait(); !hasQuorum(m.configurations, heads.Load()) {
-		return fmt.Errorf("%w:\n%w", ErrNoQuorum, errors.Join(problems...))
+	calls.Wait()
+	if err := m.checkHeads(parent, logID, heads.Load()); err != nil {
+		return fmt.Errorf("%w:\n%w", err, errors.Join(problems...))
 	}
 	return nil
 }
 
+func (m *migration) fetchStatus(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) (status aggregator.Status, err error) {
+	content, err := m.remote.FetchPath(ctx, member, aggregator.StatusPath)
+	if err == nil {
+		err = json.Unmarshal(content, &status)
+	}
+	if err == nil && status.Log != logID {
+		err = fmt.Errorf("it audits log %s; expected %s", status.Log, logID)
+	}
+	return status, err
+}
+
 func (m *migration) waitForRecovery(ctx context.Context, member protocol.Endpoint, logID protocol.Hash) (status aggregator.Status, err error) {
 	err = wait.Until(ctx, retryInterval, func() (bool, error) {
-		content, err := m.remote.FetchPath(ctx, member, aggregator.StatusPath)
-		if err == nil {
-			status = aggregator.Status{}
-			err = json.Unmarshal(content, &status)
-		}
-		if err == nil && status.Log != logID {
-			err = fmt.Errorf("it audits log %s; expected %s", status.Log, logID)
+		fetched, err := m.fetchStatus(ctx, member, logID)
+		if err == nil || fetched.Log != (protocol.Hash{}) {
+			status = fetched
 		}
 		return status.IsRecovered && !status.IsCatchingUp, err
 	})

@@ -215,7 +215,7 @@ func (m *migration) buildState(ctx context.Context, network *follow.Network, bas
 	}
 	signedSize = max(signedSize, log.Progress.Saved.Size)
 	lastHeads, responses, problems := m.stopCosigning(ctx, &log)
-	if !hasQuorum(log.Configurations, lastHeads) && !m.WithoutAggregators {
+	if !m.WithoutAggregators && m.checkHeads(ctx, log.ID, lastHeads) != nil {
 		return nil, fmt.Errorf("%w with their last head:\n%w", ErrNoQuorum, errors.Join(problems...))
 	}
 	m.exclusions = newExclusions(log.Configurations, responses, m.remote.GetFinalState().LatestLog().GetSignedPolicy())

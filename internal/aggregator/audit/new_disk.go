@@ -44,6 +44,12 @@ func HasLastHeadQuorum(group protocol.AggregatorGroup, headCount, uncertainCount
 	return headCount == len(group) || CountLastHeads(group, headCount, uncertainCount) >= group.Quorum()
 }
 
+// HasEveryRetainedHead reports whether headCount members of group have given their last heads, and the others, at most f, are catching up from
+// an empty disk. Those hold no head that they have cosigned, and on a split log they never catch up.
+func HasEveryRetainedHead(group protocol.AggregatorGroup, headCount, catchingUpCount int) bool {
+	return headCount >= group.Quorum() && headCount+catchingUpCount == len(group)
+}
+
 // checkLastHead returns an error while this node knows that it may have lost a write that it has helped to confirm.
 func (c *Core) checkLastHead() error {
 	if err := c.checkRecovery(); err != nil || !c.newDisk.isCatchingUp {

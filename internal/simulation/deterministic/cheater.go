@@ -154,7 +154,7 @@ func (s *cheater) startCheat() {
 		switch {
 		case w.plan.withholdsFromWitnesses:
 			s.isTargeted[index] = index < aggregatorQuorum
-		case s.cheat.withholdsCheckpoints:
+		case s.cheat.withholdsCheckpoints || w.options.Workload == WorkloadRetirement:
 			s.isTargeted[index] = index >= aggregatorQuorum
 		case w.plan.partitionsProvider:
 			s.isTargeted[index] = index >= drawElement(w.random, groupSize-1, groupSize-1, groupSize-2)+min(1, w.plan.replacedCount)

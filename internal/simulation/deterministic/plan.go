@@ -162,7 +162,7 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 	case WorkloadNotices:
 		p.applyNoticeSchedule(seed, random)
 	case WorkloadRetirement:
-		p.applyRetirementSchedule(seed)
+		p.applyRetirementSchedule(seed, random)
 	case WorkloadConfirmation:
 		p.selectConfirmationTactics(random)
 	case WorkloadAdversary:

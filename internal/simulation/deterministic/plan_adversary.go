@@ -40,7 +40,7 @@ const (
 	WorkloadArchive Workload = "archive"
 	// WorkloadNotices has the schedules for the rules of violation notices.
 	WorkloadNotices Workload = "notices"
-	// WorkloadRetirement retires the log of an honest provider with signs_unconfirmed.
+	// WorkloadRetirement has the schedules for faults around a retirement.
 	WorkloadRetirement Workload = "retirement"
 )
 

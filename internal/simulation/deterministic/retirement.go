@@ -57,14 +57,18 @@ func (r *retirement) registerSuccessor() {
 func (r *retirement) collectLastHeads() {
 	w := r.world
 	r.isCollecting = true
+	var answered protocol.MemberSet
 	collection[*protocol.RetireResponse]{
 		nodeCount: groupSize, firstCount: aggregatorQuorum, timeoutMillis: quorumTimeoutMillis, isComplete: r.hasQuorum,
 		ask: func(index int, receive func(*protocol.RetireResponse)) {
 			target := w.findMember(aggregatorKeys[index].Public())
-			call(w, r.process, target.getProcess(), func() (*protocol.RetireResponse, bool) { return target.retire(r.sealed) }, receive)
+			call(w, r.process, target.getProcess(), func() (*protocol.RetireResponse, bool) { return target.retire(r.sealed) }, func(response *protocol.RetireResponse) {
+				answered |= 1 << index
+				receive(response)
+			})
 		},
 	}.run(w, r.process, func(responses []*protocol.RetireResponse) {
-		if r.isCollecting = false; r.hasQuorum(responses) {
+		if r.isCollecting = false; r.hasQuorum(responses) || r.hasEveryRetainedHead(answered) {
 			var heads []protocol.TreeHead
 			for _, response := range responses {
 				heads = append(heads, response.Head)
@@ -89,6 +93,21 @@ func (r *retirement) hasQuorum(responses []*protocol.RetireResponse) bool {
 		}
 	}
 	return audit.HasLastHeadQuorum(r.world.genesis.Log.AggregatorGroups[0], len(responses), uncertainCount)
+}
+
+// hasEveryRetainedHead stands for the status queries that follow the timeout.
+func (r *retirement) hasEveryRetainedHead(answered protocol.MemberSet) bool {
+	w, catchingUpCount := r.world, 0
+	for _, a := range w.aggregators {
+		if status := a.core.GetStatus(); a.isRunning && answered&(1<<a.index) == 0 && status.IsRecovered && status.IsCatchingUp {
+			catchingUpCount++
+		}
+	}
+	if !audit.HasEveryRetainedHead(w.genesis.Log.AggregatorGroups[0], answered.Count(), catchingUpCount) {
+		return false
+	}
+	w.countEvent("retirement without a member that is catching up")
+	return true
 }
 
 // stopServers takes the honest provider away before it has committed to its last checkpoint, and until the log is frozen.

@@ -2,6 +2,8 @@ package deterministic
 
 import (
 	"math"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -9,16 +11,23 @@ import (
 
 const uncommittableEvent = "unconfirmed checkpoint beyond a frozen log"
 
-// retirementSchedules retire the log of an honest provider with signs_unconfirmed.
+// retirementSchedules retire a log. Without a cheat, its provider has signs_unconfirmed.
 var retirementSchedules = []auditSchedule{
 	{name: "outage from an unconfirmed checkpoint until the freeze", run: (*adversary).stopServersUntilFreeze},
 	{name: "unconfirmed checkpoint without an outage", run: func(d *adversary) { d.attestUnconfirmedCheckpoint(func() {}) }},
 	{name: "restart without the ledger after the freeze", run: (*adversary).restartServersAfterFreeze},
+	{"empty disk and restarts after a split", "split aggregators", (*adversary).replaceDiskAfterSplit},
 }
 
-func (p *plan) applyRetirementSchedule(seed uint64) {
+func (p *plan) applyRetirementSchedule(seed uint64, random *rand.Rand) {
+	schedule := &retirementSchedules[seed%uint64(len(retirementSchedules))]
+	if schedule.cheatName != "" {
+		p.applyAuditSchedule(schedule, random)
+		p.partitionsProvider, p.retirementSlot, p.faultKinds, p.faultRate = false, 3*epochBlocks, []faultKind{faultAggregatorCrash}, 0
+		return
+	}
 	p.loadHonestProvider()
-	p.auditSchedule, p.cheatSlot = &retirementSchedules[seed%uint64(len(retirementSchedules))], epochBlocks
+	p.auditSchedule, p.cheatSlot = schedule, epochBlocks
 	p.signsUnconfirmed, p.retirementSlot, p.faultSlots, p.replicaRequestRate = true, epochBlocks+2, 6*epochBlocks, 0.2
 	p.isolatesVictim, p.losesReports, p.faultKinds, p.faultRate = false, false, []faultKind{faultServerCrash}, 0
 }
@@ -71,6 +80,19 @@ func (d *adversary) restartServersAfterFreeze() {
 	})
 }
 
+// replaceDiskAfterSplit keeps one member on the side branch with an empty disk, and restarts the others, so that each lacks a peer's head.
+func (d *adversary) replaceDiskAfterSplit() {
+	w, s := d.world, d.world.cheater
+	w.runWhen(func() bool { return w.observer.getFinal().getLog().ConvictionCount > 0 }, func() {
+		w.recordFault(epochBlocks)
+		for _, a := range w.aggregators {
+			w.crashProcessFor(a.process, 1)
+		}
+		w.aggregators[groupSize-1].replaceStorage(newAggregatorStorage())
+		w.scheduleMillis(2, s.pushLog)
+	})
+}
+
 // isFrozen reports whether log has a successor and takes no larger commitment.
 func isFrozen(log *contract.LogState) bool {
 	larger := protocol.Commitment{Epoch: math.MaxUint64}
@@ -78,20 +100,13 @@ func isFrozen(log *contract.LogState) bool {
 	return !log.NeedsCommitment(&larger)
 }
 
-// isLastCheckpointUncommittable reports whether an honest provider has signed an unconfirmed checkpoint, and had no leader that saw the
+// isLastCheckpointUncommittable reports whether the ledger has an unconfirmed view beyond a frozen log, whose provider had no leader that saw the
 // retirement before the freeze. The ledger cannot tell that checkpoint from one after the successor (journal/bug-unconfirmed-checkpoint-of-a-frozen-log.md).
 func (w *world) isLastCheckpointUncommittable() bool {
 	final := w.observer.getFinal().getLog()
-	committedSize := final.LatestCommitment().Size
-	if !w.plan.signsUnconfirmed || !isFrozen(final) || w.retirement.couldCommit || w.main.checkpoint.Size <= committedSize {
-		return false
-	}
-	for _, confirmed := range w.confirmedOperations {
-		if confirmed.view.Size > committedSize {
-			return false
-		}
-	}
-	return true
+	return w.plan.signsUnconfirmed && isFrozen(final) && !w.retirement.couldCommit && slices.ContainsFunc(final.Views, func(view contract.View) bool {
+		return view.Checkpoint.Size > final.LatestCommitment().Size && !w.cluster.isCosigned(view.Checkpoint.Size)
+	})
 }
 
 // hasExpectedOutcome reports whether verdict is right for an honest provider once the faults have ended.

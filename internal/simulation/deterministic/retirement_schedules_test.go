@@ -35,6 +35,14 @@ func TestRestartedServersSignNothingForAFrozenLog(t *testing.T) {
 	testutil.RequireNoError(t, runRetirementSchedule(t, 2, "restart of a frozen log's servers"))
 }
 
+func TestSplitLogIsRetiredWithoutAMemberThatCannotCatchUp(t *testing.T) {
+	t.Parallel()
+	const eventName = "retirement without a member that is catching up"
+	if result := Run(3, Options{Workload: WorkloadRetirement}); result.Violation != nil || result.EventCounts[eventName] != 1 {
+		t.Errorf("the violation is %v and the events are %v; expected no violation and one %q", result.Violation, result.EventCounts, eventName)
+	}
+}
+
 // retirementMutants each let a server sign a checkpoint that no commitment can cover.
 var retirementMutants = map[string]mutant{
 	"signs_unconfirmed_for_a_retired_log":  {Rule, []patch{{"internal/server/cosigning/signing.go", "!tip.Retired", "true"}}},

@@ -40,18 +40,26 @@ func (r *serverReplica) checkConfirmation(checkpoint protocol.Checkpoint) {
 	if w.main.checkpoint = checkpoint; w.plan.signsUnconfirmed && r.follower.tip != nil && !r.follower.tip.getLog().Retired {
 		return
 	}
+	if !r.cluster.isCosigned(checkpoint.Size) {
+		w.failf(Rule, "%s signs a checkpoint of size %d that no quorum has cosigned", r.name, checkpoint.Size)
+	}
+}
+
+// isCosigned reports whether 2f+1 members of one configuration, of which a faulty one always counts, have cosigned size entries of the main log.
+func (c *cluster) isCosigned(size uint64) bool {
+	w := c.world
 	requiredCount, membersBySequence := aggregatorQuorum, map[uint64][]uint64{}
 	if w.byzantine != nil {
 		requiredCount--
 	}
-	for _, cosignature := range slices.Backward(r.cluster.cosignatures) {
+	for _, cosignature := range slices.Backward(c.cosignatures) {
 		members := membersBySequence[cosignature.ConfigurationSequence]
-		if cosignature.Head.Size < checkpoint.Size || slices.Contains(members, cosignature.Member) || !w.main.contains(cosignature.Head, w.main.getSize()) {
+		if cosignature.Head.Size < size || slices.Contains(members, cosignature.Member) || !w.main.contains(cosignature.Head, w.main.getSize()) {
 			continue
 		}
 		if membersBySequence[cosignature.ConfigurationSequence] = append(members, cosignature.Member); len(members)+1 == requiredCount {
-			return
+			return true
 		}
 	}
-	w.failf(Rule, "%s signs a checkpoint of size %d that no quorum has cosigned", r.name, checkpoint.Size)
+	return false
 }
