@@ -36,6 +36,10 @@ func (p *connPool) deferStalledDials() bool {
 		if !conn.shortCallTime.IsZero() {
 			busyCount, minAge = busyCount+1, min(minAge, time.Since(conn.shortCallTime))
 		}
+		// No further connection changes the result, and a shared pool has thousands. The timer may then fire early, and is set again.
+		if time.Duration(busyCount-1)*stalledDialDelay >= maxStalledDialDelay && minAge < maxStalledDialDelay {
+			break
+		}
 	}
 	delay := min(time.Duration(busyCount-1)*stalledDialDelay, maxStalledDialDelay)
 	if busyCount == 1 && p.isPipelineOpen() {
