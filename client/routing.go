@@ -61,8 +61,12 @@ func (c *Client) callServer(ctx context.Context, log *auditedLog, request routin
 
 // newBalancer returns a balancer whose calls end when nodes is no longer the directory's node set.
 func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node) *routing.Balancer {
+	maxConnections := l.network.options.MaxConnections
+	if l.network.options.Transport == TransportStream {
+		maxConnections = 0
+	}
 	return routing.NewBalancer(slices.Concat(edges, servers), routing.BalancerOptions{
-		EdgeCount: len(edges),
+		EdgeCount: len(edges), MaxConnections: maxConnections,
 		RoundTrip: &l.network.roundTrip,
 		OnOutage:  func(callEnded <-chan struct{}) { go l.network.pollStatus(callEnded) },
 		Replaced:  nodes.lifetime.Done(),

@@ -23,12 +23,16 @@ const (
 	latencyLifetime    = 100 * time.Millisecond
 	// A server is slow if another is slowLatencyFactor times faster.
 	slowLatencyFactor = 2
+	// minReadLimit is the least result of computeReadLimit. It exceeds the calls that a few connections pipeline.
+	minReadLimit = 256
 )
 
 // BalancerOptions connects a Balancer to its owner. RoundTrip and the functions are required.
 type BalancerOptions struct {
 	// EdgeCount says how many of the first servers are edges.
 	EdgeCount int
+	// MaxConnections, unless it is 0, is the number of calls that the connections to one server carry at a time.
+	MaxConnections int
 	// AvoidsSlowServers gives a slow server one call at a time. It suits an owner that is connected to all of them.
 	AvoidsSlowServers bool
 	RoundTrip         *RoundTrip
@@ -77,9 +81,19 @@ type serverLoad struct {
 // NewBalancer returns a Balancer for at least one server.
 func NewBalancer(servers []*Node, options BalancerOptions) *Balancer {
 	return &Balancer{
-		servers: servers, options: options, reads: requestClass{latency: options.RoundTrip}, writes: requestClass{latency: new(RoundTrip)},
+		servers: servers, options: options, writes: requestClass{latency: new(RoundTrip)},
+		reads: requestClass{limiter: Limiter{MaxCallCount: computeReadLimit(len(servers), &options)}, latency: options.RoundTrip},
 		loads: make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls),
 	}
+}
+
+// computeReadLimit gives the reads three quarters of the connections. A backlog then waits in the Limiter, where a call has no goroutine
+// or timer, and each admitted call finds an idle connection, as do the writes and attestations (journal/shared-connection-limit.md).
+func computeReadLimit(serverCount int, options *BalancerOptions) int {
+	if options.MaxConnections == 0 {
+		return 0
+	}
+	return max(minReadLimit, cmp.Or(options.EdgeCount, serverCount)*min(options.MaxConnections, math.MaxUint16)*3/4)
 }
 
 // selectServer returns the server for the first attempt of request at uptime now.

@@ -36,6 +36,8 @@
 //   - Concurrency: Each 429 lowers the client's limit of concurrent reads, or of writes, by one, down to 1. A refused call keeps its slot,
 //     so new calls wait for its retry time. A success raises the limit by one, or by 1/8 above 16. A retry time fails the reads that have
 //     waited for a slot or a connection for 2 s.
+//   - Backlog: Over HTTP, the reads of a process use at most three quarters of its connections to the edges, or to the servers without
+//     edges, but at least 256 may run. The others wait in order.
 //   - Overload: It lasts for 5 s after a retry time, or after a read of over 500 ms within 30 s of one. Either sets the limit of a client
 //     with up to 64 unanswered reads to 1, and a faster read raises it by 1/8. A call is hedged only after 3 s. Once the overload spans 2 s,
 //     such a client fails new reads during each retry time, and those that have waited for 500 ms. A read that it sheds checks no status.

@@ -50,6 +50,8 @@ type limiterWaiter struct {
 	// queuedAt is an uptime.
 	queuedAt time.Duration
 	isRetry  bool
+	// isAdmitted says that the call counts in Limiter.callCount, whose mutex guards it.
+	isAdmitted bool
 }
 
 func (l *Limiter) hasCapacity() bool {
@@ -82,12 +84,9 @@ func (l *Limiter) Acquire(ctx context.Context, refusal error) error {
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if len(waiter.result) == 0 {
-		l.waiters.Remove(element)
-	} else if <-waiter.result == nil {
+	defer l.admitWaitersAndUnlock()
+	if l.waiters.Remove(element); waiter.isAdmitted {
 		l.callCount--
-		l.admitWaiters()
 	}
 	return NewUnavailableError(ctx, refusal)
 }
@@ -97,7 +96,7 @@ func (l *Limiter) Release(isOverloaded bool) { l.finishCall(isOverloaded, 0) }
 
 func (l *Limiter) finishCall(isOverloaded bool, latency time.Duration) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
+	defer l.admitWaitersAndUnlock()
 	l.callCount--
 	switch isSlow := l.refusal != nil && l.updateOverload(ReadUptime(), latency); {
 	case isSlow:
@@ -108,7 +107,6 @@ func (l *Limiter) finishCall(isOverloaded bool, latency time.Duration) {
 	case l.scaledLimit > 0:
 		l.scaledLimit += callsPerIncrease
 	}
-	l.admitWaiters()
 }
 
 // updateOverload takes the latency of a read in an overload, and reports whether that prolongs it. The caller holds the mutex.
@@ -222,9 +220,15 @@ func (l *Limiter) shedWaiters(now time.Duration) {
 	}
 }
 
-func (l *Limiter) admitWaiters() {
+// admitWaitersAndUnlock wakes the admitted calls without the mutex, because each wake-up may take a system call.
+func (l *Limiter) admitWaitersAndUnlock() {
+	admitted := make([]*limiterWaiter, 0, 2)
 	for l.waiters.Len() > 0 && l.hasCapacity() {
-		l.callCount++
-		l.waiters.Remove(l.waiters.Front()).(*limiterWaiter).result <- nil
+		waiter := l.waiters.Remove(l.waiters.Front()).(*limiterWaiter)
+		l.callCount, waiter.isAdmitted, admitted = l.callCount+1, true, append(admitted, waiter)
+	}
+	l.mutex.Unlock()
+	for _, waiter := range admitted {
+		waiter.result <- nil
 	}
 }
