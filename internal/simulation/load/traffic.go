@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,8 @@ const (
 	independentSpan = client.DefaultTimeout
 	maxBacklog      = 10 * time.Second
 	maxQueueLength  = 8 << 20
+	// One goroutine starts at most maxDispatcherRate reads a second. Each start wakes a thread, so it would fall behind near 90,000 (journal/shared-connection-limit.md).
+	maxDispatcherRate = 25_000
 	// minSleep batches the sends of a high rate, so that each does not cost a timer.
 	minSleep = 100 * time.Microsecond
 	// maxSleep bounds the delay of a session's end and of a cancellation.
@@ -45,8 +48,10 @@ type traffic struct {
 	*Generator
 	schedule schedule
 	// Each kind of call has its own pool, so that a stall of one does not delay the others.
-	reads, sessionEnds *workerPool
-	writes             *writePool
+	sessionEnds *workerPool
+	writes      *writePool
+	// reads has the pool of each dispatcher.
+	reads []*workerPool
 	// callCtx is not derived from a cancellable context, whose lock all calls would share.
 	callCtx context.Context
 	start   history.Time
@@ -69,7 +74,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	}
 	t := &traffic{
 		Generator: g, schedule: s,
-		reads: g.newPoolForRate(peak.readsPerSecond, readSpan, minReadsInFlight), writes: newWritePool(g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight)),
+		reads: g.newReadPools(peak.readsPerSecond), writes: newWritePool(g.newPoolForRate(peak.writesPerSecond, writeSpan, minWritesInFlight)),
 		sessionEnds: g.newSessionEndPool(), callCtx: context.WithoutCancel(ctx), start: g.recorder.ConvertTime(start),
 	}
 	t.sleepUntil(ctx, t.start, nil)
@@ -86,11 +91,16 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 	if s.Readers.Attest == scenario.AttestEpochBoundary {
 		senders.Go(func() { t.attestAtBoundaries(ctx, boundaryCtx) })
 	}
-	openReaders := t.sendReads(ctx)
+	openReaders := make([][]*Client, len(t.reads))
+	var dispatchers sync.WaitGroup
+	for index := range t.reads {
+		dispatchers.Go(func() { openReaders[index] = t.sendReads(ctx, index) })
+	}
+	dispatchers.Wait()
 	cpuSeconds, ledgerWrites = getCPUSeconds()-cpuSeconds, max(ledgerWrites, g.monitor.getState().tip.TotalWrites)-ledgerWrites
 	stopBoundaries()
 	senders.Wait()
-	for _, pool := range []*workerPool{t.reads, t.writes.workerPool, t.sessionEnds} {
+	for _, pool := range slices.Concat(t.reads, []*workerPool{t.writes.workerPool, t.sessionEnds}) {
 		pool.close(ctx)
 	}
 	stopProgress()
@@ -100,7 +110,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) error {
 		SessionCount: g.counters.sessions.Load(), ConnectionCount: g.counters.connections.Load(),
 	})
 
-	for _, reader := range openReaders {
+	for _, reader := range slices.Concat(openReaders...) {
 		if reader.abandonsSession.Load() {
 			reader.abandon()
 		}
@@ -115,6 +125,15 @@ func (g *Generator) newPoolForRate(perSecond float64, inFlightSpan time.Duration
 	}
 	maxWorkers := max(minInFlight/g.trafficShard.Count, int(perSecond*(inFlightSpan+g.getEmulatedDelay()).Seconds()))
 	return newWorkerPool(maxWorkers, min(maxQueueLength, minInFlight+int(perSecond*maxBacklog.Seconds())))
+}
+
+// newReadPools divides the limits of the shard's reads among its dispatchers.
+func (g *Generator) newReadPools(perSecond float64) []*workerPool {
+	pools := make([]*workerPool, max(1, min(len(g.readers), int(math.Ceil(perSecond/float64(g.trafficShard.Count)/maxDispatcherRate)))))
+	for index := range pools {
+		pools[index] = g.newPoolForRate(perSecond/float64(len(pools)), readSpan, minReadsInFlight/len(pools))
+	}
+	return pools
 }
 
 // newSessionEndPool queues no independent client. In an outage each attestation takes its whole timeout, so a queue would
@@ -210,11 +229,17 @@ func (t *traffic) sendWrites(ctx context.Context) {
 	}
 }
 
-// sendReads returns at the end of the load, with the readers whose sessions are still open.
-func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
+// sendReads draws the whole schedule, and performs the part of the readers whose index modulo the number of dispatchers is
+// dispatcherIndex. It returns at the end of the load, with those whose sessions are still open.
+func (t *traffic) sendReads(ctx context.Context, dispatcherIndex int) (openReaders []*Client) {
 	sessions := t.schedule.newSessionWindow()
 	getReader := func(session int) *Client { return t.readers[session%len(t.readers)] }
-	endSession := func(session int) { t.releaseSession(getReader(session)) }
+	isOwned := func(session int) bool { return session%len(t.readers)%len(t.reads) == dispatcherIndex }
+	endSession := func(session int) {
+		if isOwned(session) {
+			t.releaseSession(getReader(session))
+		}
+	}
 	advance := func(now history.Time) { sessions.advance(now-t.start, endSession) }
 	for read := range t.schedule.generateReads() {
 		if !t.sleepUntil(ctx, t.start+read.at, advance) {
@@ -222,18 +247,24 @@ func (t *traffic) sendReads(ctx context.Context) (openReaders []*Client) {
 		}
 		advance(t.start + read.at)
 		session, isFirstRead := sessions.selectSession()
+		isAbandoned := isFirstRead && sessions.random.Float64() < t.scenario.Readers.AbandonFraction
+		if !isOwned(session) {
+			continue
+		}
 		reader := getReader(session)
 		if reader.sessionReferences.Add(1); isFirstRead {
 			reader.sessionReferences.Add(1)
-			reader.abandonsSession.Store(sessions.random.Float64() < t.scenario.Readers.AbandonFraction)
+			reader.abandonsSession.Store(isAbandoned)
 		}
-		if !t.countOffer(t.reads.trySubmit(func() { t.performRead(reader, read) })) {
+		if !t.countOffer(t.reads[dispatcherIndex].trySubmit(func() { t.performRead(reader, read) })) {
 			t.releaseSession(reader)
 		}
 	}
 	t.sleepUntil(ctx, t.start+t.scenario.Duration, advance)
 	for session := sessions.firstOpen; session < sessions.nextUnopened; session++ {
-		openReaders = append(openReaders, getReader(session))
+		if isOwned(session) {
+			openReaders = append(openReaders, getReader(session))
+		}
 	}
 	return openReaders
 }
@@ -334,13 +365,21 @@ func (g *Generator) attestOver(ctx context.Context, clients []*Client, spread ti
 	return acknowledged.Load(), uint64(len(due)) - succeeded.Load()
 }
 
+func (t *traffic) countPendingCalls() int64 {
+	count := t.writes.pendingCount.Load()
+	for _, pool := range t.reads {
+		count += pool.pendingCount.Load()
+	}
+	return count
+}
+
 func (t *traffic) startProgress() (stop func()) {
 	var previousCount uint64
 	return startProgress(func() {
 		completedCount, state := t.counters.completed.Load(), t.monitor.getState()
 		line := fmt.Sprintf("load: %.0f of %.0f s, %.0f operations/s, read %s, %d in flight, %d failed, %d shed; height %d, %s",
 			(t.recorder.Now() - t.start).Seconds(), t.scenario.Duration.Seconds(), float64(completedCount-previousCount)/progressInterval.Seconds(),
-			t.counters.readLatencies.takePercentiles(), t.reads.pendingCount.Load()+t.writes.pendingCount.Load(),
+			t.counters.readLatencies.takePercentiles(), t.countPendingCalls(),
 			t.counters.failed.Load(), t.counters.shed.Load(), state.tip.Height, state.describeLastVerdict())
 		if err := *cmp.Or(t.counters.firstError.Swap(nil), new(error)); err != nil {
 			line += "; error: " + err.Error()
