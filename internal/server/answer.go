@@ -33,7 +33,10 @@ var errUnconfirmed = protocol.Errorf(protocol.CodeUnavailable, "2f+1 aggregators
 // dispatchTick proposes the head of tick, and holds its calls, whose proofs are built, until that is signed.
 func (r *replica) dispatchTick(tick agreedTick) {
 	agreementTime := time.Now()
-	r.confirmer.update(func(core *cosigningCore, now time.Duration) { core.AddHead(now, tick.Head) })
+	r.confirmer.update(func(core *cosigningCore, now time.Duration) {
+		r.confirmer.signing.recordHead(tick.Head.Size)
+		core.AddHead(now, tick.Head)
+	})
 	if len(tick.Submissions) == 0 {
 		return
 	}

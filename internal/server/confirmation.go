@@ -73,14 +73,13 @@ func (f *confirmer) update(event func(core *cosigningCore, now time.Duration)) {
 	f.mutex.Lock()
 	now := time.Since(f.startTime)
 	f.core.SetLeader(now, f.replica.cluster.GetStatus().Leader)
-	signsUnconfirmed := f.replica.config.SignsUnconfirmed || f.replica.config.signingOverride.Load()
-	f.core.SetSignsUnconfirmed(signsUnconfirmed)
+	f.core.SetSignsUnconfirmed(f.replica.config.SignsUnconfirmed || f.replica.config.signingOverride.Load())
 	event(f.core, now)
 	status := f.core.GetStatus()
 	if status.Checkpoint != f.getCheckpoint() {
 		f.checkpoint.Store(new(status.Checkpoint))
 	}
-	f.signing.recordStatus(now, &status, signsUnconfirmed)
+	f.signing.recordStatus(now, &status)
 	effects := f.core.TakeEffects()
 	for _, push := range effects.Pushes {
 		f.pushes.Add(push)

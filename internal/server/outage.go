@@ -21,16 +21,19 @@ const (
 // signingMonitor detects that heads wait for cosignatures and no checkpoint follows.
 type signingMonitor struct {
 	isStalled atomic.Bool
-	// The confirmer's mutex guards the size of the latest checkpoint and its time.
-	checkpointSize uint64
-	checkpointTime time.Duration
+	// The confirmer's mutex guards the sizes of the latest head and checkpoint, and the last time at which the checkpoint was current or grew.
+	headSize, checkpointSize uint64
+	progressTime             time.Duration
 }
 
-func (m *signingMonitor) recordStatus(now time.Duration, status *cosigning.Status, signsUnconfirmed bool) {
-	if status.Checkpoint.Size != m.checkpointSize {
-		m.checkpointSize, m.checkpointTime = status.Checkpoint.Size, now
+func (m *signingMonitor) recordHead(size uint64) { m.headSize = size }
+
+// recordStatus must be called at least every cosigning.TimerInterval.
+func (m *signingMonitor) recordStatus(now time.Duration, status *cosigning.Status) {
+	if size := status.Checkpoint.Size; size != m.checkpointSize || size >= m.headSize {
+		m.checkpointSize, m.progressTime = size, now
 	}
-	if isStalled := !signsUnconfirmed && !status.HasQuorum && min(status.Lag, now-m.checkpointTime) >= minSigningStall; isStalled != m.isStalled.Load() {
+	if isStalled := !status.HasQuorum && now-m.progressTime >= minSigningStall; isStalled != m.isStalled.Load() {
 		m.isStalled.Store(isStalled)
 	}
 }
