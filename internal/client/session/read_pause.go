@@ -13,7 +13,7 @@ const (
 	readPauseFactor = 12
 	maxReadPause    = 20 * time.Second
 	// pauseProbeInterval is how often a paused read asks whether the provider confirms again.
-	pauseProbeInterval = 2 * time.Second
+	pauseProbeInterval = 4 * time.Second
 )
 
 // readPause is that pause.

@@ -43,7 +43,7 @@ func TestSlowReportPausesReadsForABoundedTime(t *testing.T) {
 	h.now = h.collectRequests().TickAt
 	h.Tick(h.now)
 	expectEqual(t, "MayResumeReads", h.TakeEffects().MayResumeReads, true)
-	h.advanceClock(7 * time.Second)
+	h.advanceClock(3 * time.Second)
 	expectError(t, h.startRequiredRead(), nil)
 }
 
@@ -62,7 +62,7 @@ func TestRequiredReportBacksOffOnceAnHonestMemberDropsIt(t *testing.T) {
 	h := newHarness(t, manualConfig)
 	h.readKey(session.PolicyRequire, "key")
 	requestCount := 0
-	for ; h.now < 4*time.Second; h.advanceClock(10 * time.Millisecond) {
+	for ; h.now < 8*time.Second; h.advanceClock(10 * time.Millisecond) {
 		for ; len(h.collectRequests().Reports) > 0; requestCount++ {
 			h.FinishReport(h.now, h.takeReport(), session.ReportResult{IsDropped: true})
 		}
@@ -71,6 +71,8 @@ func TestRequiredReportBacksOffOnceAnHonestMemberDropsIt(t *testing.T) {
 		}
 	}
 	if requestCount < 3 || requestCount > 5 {
-		t.Errorf("%d requests in 4 s; expected 3 to 5", requestCount)
+		t.Errorf("%d requests in 8 s; expected 3 to 5", requestCount)
 	}
+	h.confirmProbe()
+	expectEqual(t, "needs reports after the provider's confirmation", h.NeedsReports(), false)
 }

@@ -57,6 +57,9 @@ func (r *report) hasHonestMember(members protocol.MemberSet) bool {
 	return members.Count() > len(r.cosigners.Group)-r.cosigners.Group.Quorum()
 }
 
+// hasOverloadedMember reports whether an honest member was late or has dropped the connection.
+func (r *report) hasOverloadedMember() bool { return r.hasHonestMember(r.late | r.dropped) }
+
 func (r *report) hasAllMembers(members protocol.MemberSet) bool {
 	return members.Count() == len(r.cosigners.Group)
 }

@@ -23,7 +23,9 @@ const (
 	maxReportDoublings = 4
 	// Under PolicyRequire, an attempt waits for one to three overloadDelay once f+1 members are late or have dropped the connection.
 	// An honest one is then overloaded, and further dials would prolong that.
-	overloadDelay = time.Second
+	overloadDelay = 2 * time.Second
+	// The provider is asked overloadProbeTime before such an attempt, because its answer saves a dial.
+	overloadProbeTime = 600 * time.Millisecond
 	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
 	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
 	// readPauseDelay is the time without an acknowledged report, or of a call without a confirmation, after which reads under PolicyRequire pause.
@@ -60,6 +62,8 @@ type reporter struct {
 	// failureCount counts the consecutive attempts that have left a report open. repeatAt is the end of their backoff.
 	failureCount int
 	repeatAt     time.Duration
+	// isOverloaded says that the backoff is for overloaded members, and needsProbe that the provider is still to be asked in it.
+	isOverloaded, needsProbe bool
 	// waitingSince is when the first of the reports was opened, or the latest one acknowledged.
 	waitingSince time.Duration
 	// hasRelayFailed says that a relayed attempt has left a report open, and that the provider has confirmed no response since.
@@ -113,6 +117,9 @@ func (c *Core) getReportTime() time.Duration {
 	if len(r.reports) > 0 {
 		earliest = r.repeatAt
 	}
+	if len(r.reports) > 0 && r.needsProbe {
+		earliest = max(r.repeatAt-overloadProbeTime, 0)
+	}
 	for _, view := range c.confirmation.views {
 		if view.awaitsReport() {
 			earliest = min(earliest, view.reportAt)
@@ -146,7 +153,12 @@ func (c *Core) advanceReports(now time.Duration) {
 			view.reports[0].dueAt = dueAt
 		}
 	}
-	if c.removeClosedReports(); len(r.reports) > 0 && now >= r.repeatAt {
+	if c.removeClosedReports(); len(r.reports) > 0 && r.needsProbe && now >= r.repeatAt-overloadProbeTime {
+		r.needsProbe = false
+		c.startViolationQueries(slices.Clone(r.reports))
+		c.startProbe(r.reports[0])
+	}
+	if len(r.reports) > 0 && now >= r.repeatAt {
 		c.startAttempt(now)
 	}
 }
@@ -195,12 +207,11 @@ func (c *Core) startAttempt(now time.Duration) {
 			}
 		}
 	}
-	if r.failureCount > 0 && !c.isClosed { // The members may be slow because a failure of the relay has sent them every session.
+	if r.failureCount > 0 && !r.isOverloaded && !c.isClosed { // The members may be slow because a failure of the relay has sent them every session.
 		c.startViolationQueries(attempt.reports)
 	}
-	// A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
-	if r.failureCount >= len(group) && c.state.Violation == "" {
-		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: first.message.View.TreeHead})
+	if r.failureCount >= len(group) && !r.isOverloaded {
+		c.startProbe(first)
 	}
 	timeout := getReportTimeout(!slices.ContainsFunc(attempt.reports, func(sent *report) bool { return !sent.isRequired }))
 	uploadedAt := now + time.Duration(receiptCount)*receiptUploadTime
@@ -213,10 +224,17 @@ func (c *Core) startAttempt(now time.Duration) {
 	}
 }
 
+// startProbe asks the provider for the confirmation of open. A client that reaches no aggregator must still learn of one, or its reads would pause for ever.
+func (c *Core) startProbe(open *report) {
+	if c.state.Violation == "" {
+		c.getEffects().ConfirmationQueries = append(c.getEffects().ConfirmationQueries, &ConfirmationQuery{Log: c.log, View: open.message.View.TreeHead})
+	}
+}
+
 // endAttempt selects the next member if the attempt has left a report open. A call that waits for the first answers waits for no backoff.
 func (c *Core) endAttempt(now time.Duration) {
 	r, attempt := &c.reporter, c.reporter.attempt
-	r.attempt, r.stayUntil = nil, 0
+	r.attempt, r.stayUntil, r.isOverloaded = nil, 0, false
 	hasFailed := func(sent *report) bool { return sent.isOpen() || (sent.view == nil && !sent.isDelivered()) }
 	if !slices.ContainsFunc(attempt.reports, hasFailed) {
 		r.failureCount = 0
@@ -227,8 +245,8 @@ func (c *Core) endAttempt(now time.Duration) {
 		return
 	}
 	r.member, r.failureCount = r.member+1, r.failureCount+1
-	if first := attempt.reports[0]; first.isRequired && first.signed == 0 && first.hasHonestMember(first.late|first.dropped) && !c.isClosed {
-		r.repeatAt = now + overloadDelay + c.drawDuration(2*overloadDelay)
+	if first := attempt.reports[0]; first.isRequired && first.signed == 0 && first.hasOverloadedMember() && !c.isClosed {
+		r.repeatAt, r.isOverloaded, r.needsProbe = now+overloadDelay+c.drawDuration(2*overloadDelay), true, true
 		return
 	}
 	if slices.ContainsFunc(r.reports, func(open *report) bool { return open.isOpen() && open.isAwaited && !open.isDecided() }) {
@@ -247,7 +265,7 @@ func (c *Core) removeClosedReports() {
 		c.getEffects().MayResumeReads = true
 	}
 	if len(r.reports) == 0 && !slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return view.step != stepConfirmed && view.awaitsReport() }) {
-		r.failureCount, r.stayUntil = 0, 0
+		r.failureCount, r.stayUntil, r.isOverloaded, r.needsProbe = 0, 0, false, false
 	}
 }
 
@@ -286,7 +304,9 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 		if r.attempt != request.attempt { // A late member has its connection, and the next one may not.
 			r.member = len(sent.cosigners.Group) + request.Member
 		}
-		if sent.isRequired && now > request.attempt.slowAt {
+		if sent.isRequired && sent.hasOverloadedMember() {
+			c.recordSlowReport(now, sent, maxReadPause)
+		} else if sent.isRequired && now > request.attempt.slowAt {
 			c.recordSlowReport(now, sent, now-request.attempt.slowAt)
 		}
 	}

@@ -21,7 +21,9 @@ const (
 	moderateCallCount = 64
 	// evictionSampleSize is the number of connections among which the least recently active one is evicted.
 	evictionSampleSize = 32
-	// queuedIdleTime leaves a new connection the time for its first call.
+	// A connection counts as active until firstCallTime after its key exchange, or until its first call, so that the exchange is not wasted.
+	firstCallTime = 5 * time.Second
+	// queuedIdleTime leaves an answered connection the time for a further call.
 	queuedIdleTime = time.Second
 )
 

@@ -54,7 +54,7 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.acquireSlot(c.ctx); err != nil {
 		return err
 	}
-	c.owner.markActive()
+	c.owner.lastActive.Store(int64(time.Since(clockOrigin) + firstCallTime))
 	if c.owner.isQueued.Store(false); isHungUp(c.Conn) {
 		return io.EOF
 	}

@@ -96,6 +96,7 @@ export class Confirmer {
     this.reporter = new Reporter(network, {
       onAttemptStart: () => this.#startDueQueries(),
       onAnswer: (report) => runDetached(this.#applyReport(report)),
+      onProbe: ({ view }) => runDetached(this.#queryProvider(view).then((isConfirmed) => isConfirmed && this.confirmViews(view))),
       onAttemptEnd: (reports, hasAllFailed) => {
         // A client that reaches no aggregator must still learn of a confirmation, or its reads would pause for ever.
         const view = hasAllFailed && reports.find(({ isOpen }) => isOpen)?.view;

@@ -5,7 +5,7 @@ import type { TreeHead } from "../protocol/merkle.js";
 const PAUSE_FACTOR = 12;
 const MAX_PAUSE_MS = 20_000;
 /** How often a paused read asks whether the provider confirms again. */
-export const PAUSE_PROBE_INTERVAL_MS = 2000;
+export const PAUSE_PROBE_INTERVAL_MS = 4000;
 
 /** Pauses the reads under "require" after a report has waited in a member's queue, so that this drains for the victims. */
 export class ReadPause {

@@ -30,7 +30,9 @@ const REQUEST_TIMEOUT_MS = 10_000;
 const FIRST_REPEAT_DELAY_MS = 250;
 const MAX_REPEAT_DELAY_MS = 4000;
 /** Under "require", an attempt waits for one to three such delays once f + 1 members are overloaded. Further dials would prolong that. */
-const OVERLOAD_DELAY_MS = 1000;
+const OVERLOAD_DELAY_MS = 2000;
+/** The provider is asked so long before such an attempt, because its answer saves a dial. */
+const OVERLOAD_PROBE_MS = 600;
 /** A query for violation notices is late after DEADLINE_MARGIN_MS, and ends after this. A late answer still saves a handshake. */
 const NOTICE_TIMEOUT_MS = 1000;
 /** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
@@ -54,6 +56,8 @@ function getDeadline(report: Report, member?: number): number {
 export interface ReportListener {
   onAttemptStart(): void;
   onAnswer(report: Report): void;
+  /** Precedes an attempt at overloaded members. */
+  onProbe(report: Report): void;
   /** Follows each attempt. `hasAllFailed` says that the attempts since the last success have asked every member. */
   onAttemptEnd(reports: Report[], hasAllFailed: boolean): void;
 }
@@ -80,6 +84,8 @@ export class Reporter {
   /** When the first of the reports was opened, or the latest one acknowledged. */
   #waitingSince = 0;
   #isClosing = false;
+  /** The latest backoff was for overloaded members. */
+  #isOverloaded = false;
   /** The attempt in flight asks the provider for violation notices. */
   #isRelayed = false;
   /** Such an attempt has left a report open, and the provider has confirmed nothing since. */
@@ -177,13 +183,13 @@ export class Reporter {
     this.#setLateTime(Math.min(now + timeoutMs + receiptCount * UPLOAD_MS_PER_RECEIPT, deadline, this.#stayUntil || Infinity));
     this.listener.onAttemptStart();
     // The members may be slow because a failure of the relay has sent them every session.
-    if (this.#failureCount > 0 && !this.#isClosing) runDetached(this.#queryNotices(attempt));
+    if (this.#failureCount > 0 && !this.#isOverloaded && !this.#isClosing) runDetached(this.#queryNotices(attempt));
     const slowAt = now + READ_PAUSE_DELAY_MS + receiptCount * UPLOAD_MS_PER_RECEIPT;
     const onClosed = (report: Report, sender: number) => {
       // A late member has its connection, and the next one may not.
       if (this.#attempt !== attempt) this.#rank = order.indexOf(sender);
-      if (report.isRequired && performance.now() > slowAt)
-        this.pause.start(report.cosigners.log.id, report.view, performance.now() - slowAt);
+      const excessMs = report.hasHonestMember(report.overloaded) ? Infinity : performance.now() - slowAt;
+      if (report.isRequired && excessMs > 0) this.pause.start(report.cosigners.log.id, report.view, excessMs);
     };
     const requests = attempt.flatMap((report) => {
       report.round.add(member);
@@ -290,9 +296,17 @@ export class Reporter {
     this.#attempt = undefined;
     if (this.network.scope.signal.aborted) return;
     const backoffMs = isOverloaded ? OVERLOAD_DELAY_MS * (1 + 2 * Math.random()) : (delayMs * (1 + Math.random())) / 2;
-    if (needsBackoff) this.#setTimer(() => this.#startAttempt(), stays ? busyDelayMs : backoffMs);
+    const probeProvider = () => {
+      const open = this.#reports.filter(({ isOpen }) => isOpen);
+      runDetached(this.#queryNotices(open));
+      if (open[0]) this.listener.onProbe(open[0]);
+      this.#setTimer(() => this.#startAttempt(), OVERLOAD_PROBE_MS);
+    };
+    this.#isOverloaded = isOverloaded && !stays;
+    if (this.#isOverloaded) this.#setTimer(probeProvider, backoffMs - OVERLOAD_PROBE_MS);
+    else if (needsBackoff) this.#setTimer(() => this.#startAttempt(), stays ? busyDelayMs : backoffMs);
     this.changes.notifyAll();
-    this.listener.onAttemptEnd(attempt, doublingCount >= 0);
+    this.listener.onAttemptEnd(attempt, doublingCount >= 0 && !this.#isOverloaded);
     if (!needsBackoff) this.#startAttempt();
   }
 }
