@@ -27,6 +27,13 @@
 // confirmation. New reads under require pause while a report has had fewer than f + 1 signatures for 1 s, or an earlier call has waited
 // that long and its steps have ended. A closing client, or a page that is hidden, sends its open reports to every member.
 //
+// A report first waits up to 0.75 s for the provider to relay the violation notices of 2f + 1 members, which replace it. That moves no
+// deadline. After a failure, and until the provider confirms again, the notices are asked for only beside a repeat.
+//
+// Under require, once f + 1 members are late or have dropped the connection, each attempt waits 2 to 6 s and asks the provider first. An
+// answer after over 1 s pauses new reads for 6 to 12 times the excess, at most 20 s. A paused read asks the provider every 4 s, and its
+// confirmation ends the pause, unless it has ended the previous one. Dials are closed once no report is open.
+//
 // # Policies
 //
 // While a call under require waits after its steps, the client repeats step 1 after 0.5 s, 1 s and then every 2 s. Retries 2, 4, 8 and so
