@@ -39,6 +39,8 @@ type dialBudget struct {
 	fallbackAt, fallbackInterval time.Duration
 	// aliveAt is the time of the latest answer or retry time of any node.
 	aliveAt, slowUntil time.Duration
+	// abandonedAt is when a speculative dial last proved needless, or 0.
+	abandonedAt time.Duration
 }
 
 // applyJitter returns duration less a random part of up to 1/divisor.
@@ -86,6 +88,7 @@ func (b *Balancer) recordLateHandshake(node *Node, now time.Duration) {
 // recordSignOfLife abandons a speculative dial to another node.
 func (d *dialBudget) recordSignOfLife(node *Node, now time.Duration) {
 	if d.isSpeculative && d.node != nil && d.node != node {
+		d.abandonedAt = now
 		d.node.AbandonDial()
 	}
 	d.aliveAt, d.isSpeculative = now, false
@@ -106,8 +109,29 @@ func (b *Balancer) getDialTime(request *Request, index int, startedAt, now time.
 	if liveIndex, silentAt := b.findLiveNode(request, index, startedAt, now); liveIndex >= 0 {
 		dialAt = max(dialAt, silentAt)
 	}
-	if isHedge && startedAt < d.slowUntil { // Answers to other calls defer the dial by at most one more delay.
-		dialAt = max(dialAt, min(max(startedAt, d.aliveAt), startedAt+slowDialDelay)+slowDialDelay)
+	if isHedge {
+		dialAt = max(dialAt, b.getHedgeDialTime(startedAt, now))
+	}
+	return dialAt
+}
+
+// getHedgeDialTime returns until when the silence of a call that began at startedAt is more likely a queue than a dead node. The caller holds the mutex.
+func (b *Balancer) getHedgeDialTime(startedAt, now time.Duration) (dialAt time.Duration) {
+	d, latestAt := &b.budget, startedAt+2*slowDialDelay
+	if startedAt < d.slowUntil {
+		dialAt = min(max(startedAt, d.aliveAt)+slowDialDelay, latestAt)
+	}
+	// Each hedge costs an edge as much as three reads even if it is abandoned, and an overloaded one makes every new session wait.
+	for index, edge := range b.servers[:b.options.EdgeCount] {
+		if b.loads[index].callCount == 0 {
+			continue
+		}
+		if age, isWaiting := edge.GetHandshakeAge(); isWaiting {
+			dialAt = max(dialAt, min(now-age+slowDialDelay, latestAt))
+		}
+		if d.abandonedAt > 0 && startedAt < d.abandonedAt+slowMemory {
+			return latestAt
+		}
 	}
 	return dialAt
 }

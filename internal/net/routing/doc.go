@@ -57,8 +57,9 @@
 //     server.
 //   - Asking for the list: In the background on the open connection: in a first session, in one that its second edge answers and in one of
 //     16 others, after 5 s without a store, then every minute, and every 5 s while a server answers in place of an edge.
-//   - Hedging: After a round trip and 1 s, since the edge fails over between servers itself. An error fails over at once, within the dial
-//     budget.
+//   - Hedging: After R + 16V, with 16V limited to between 1 and 3 s, since the edge fails over between servers itself. A hedge dials only
+//     3 s after TCP has connected to an edge whose handshake is pending, and only after 6 s within 30 s of an unneeded dial. An error fails
+//     over at once, within the dial budget.
 //   - Live edge: After a retry time, no other edge is dialed for 3 s. No server is dialed for 5 s after that or after an answer during the
 //     call, unless the edge fails later. An edge names a retry time while the servers answer no edge, and returns 503 if only it has lost them.
 //   - Busy edge: One that names nothing but retry times holds its client for a random 20 to 60 s, and from the servers for three times that.

@@ -11,6 +11,8 @@ const (
 	// edgeHedgeMargin outlasts an election. An edge fails over by itself, and one that has died refuses the
 	// connection, so an earlier hedge would mostly add a handshake for each waiting client (journal/edges.md).
 	edgeHedgeMargin = time.Second
+	// The margin is edgeVariationFactor times the round trip's variation if that is more, so it outgrows the latency at the start of an overload.
+	edgeVariationFactor = 16
 	// fallbackDuration is how long a client that no edge has answered stays with a server.
 	fallbackDuration = 30 * time.Second
 )
@@ -44,7 +46,7 @@ func (b *Balancer) getEdgeHedgeDelay() time.Duration {
 	if b.options.EdgeCount == 0 || !isMeasured { // The initial estimate is long enough.
 		return 0
 	}
-	return roundTrip + edgeHedgeMargin
+	return roundTrip + min(max(edgeVariationFactor*time.Duration(b.options.RoundTrip.variation.Load()), edgeHedgeMargin), slowDialDelay)
 }
 
 func (b *Balancer) isFallback(index int) bool {

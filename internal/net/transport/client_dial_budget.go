@@ -38,6 +38,17 @@ func (c *Client) IsDialing() bool {
 	return pool.dialCount > 0
 }
 
+// GetHandshakeAge returns for how long the only HTTP connection has waited for its TLS handshake, which shows that the host is up.
+func (c *Client) GetHandshakeAge() (age time.Duration, isWaiting bool) {
+	pool, isHTTP := c.pool.(*httpPool)
+	if !isHTTP {
+		return 0, false
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	return time.Since(pool.handshakeTime), len(pool.open) == 0 && !pool.handshakeTime.IsZero()
+}
+
 // AbandonDial closes the only pending HTTP connection of a session. Without an open one, it fails the calls that wait.
 func (c *Client) AbandonDial() {
 	pool, isHTTP := c.pool.(*httpPool)

@@ -49,6 +49,8 @@ type connPool struct {
 	// abandonDial ends the latest dial, which began at dialTime.
 	abandonDial context.CancelFunc
 	dialTime    time.Time
+	// handshakeTime is when the latest dial got its TCP connection and began TLS. It is zero once a dial has ended.
+	handshakeTime time.Time
 	// idleTime is when a connection last became idle or passed to a pipelined call.
 	idleTime time.Time
 	// dialDuration is that of the latest connection: two round trips with TLS.
@@ -270,9 +272,15 @@ func (p *connPool) close() {
 func (p *connPool) dial(ctx context.Context, cancel context.CancelFunc) {
 	defer cancel()
 	startedAt := time.Now()
-	stream, socket, err := p.target.dial(ctx, newCoalescingConn)
+	stream, socket, err := p.target.dial(ctx, func(socket net.Conn) net.Conn {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.handshakeTime = time.Now()
+		return newCoalescingConn(socket)
+	})
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.handshakeTime = time.Time{}
 	if ctx.Err() == nil {
 		p.recordDial(err)
 	}

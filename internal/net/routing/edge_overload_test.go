@@ -1,0 +1,84 @@
+package routing
+
+import (
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/protocol"
+)
+
+func runBehindEdges(t *testing.T, test func(*testNetwork)) {
+	runOnLink(t, 6, link{roundTrip: 50 * time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 3 // indexed like n.replicas
+		n.read(10)
+		test(n)
+	})
+}
+
+// readWithRoundTrips returns the number of further dials.
+func (n *testNetwork) readWithRoundTrips(roundTrips ...time.Duration) int64 {
+	for _, roundTrip := range roundTrips {
+		n.changeLink(func(l *link) { l.roundTrip = roundTrip })
+		n.read(1)
+	}
+	connectionCount, _ := n.countTraffic()
+	return connectionCount - 1
+}
+
+func TestRisingLatencyOfAnEdgeCausesNoDial(t *testing.T) {
+	runBehindEdges(t, func(n *testNetwork) {
+		if count := n.readWithRoundTrips(200*time.Millisecond, 500*time.Millisecond, 1300*time.Millisecond, 2*time.Second); count > 0 {
+			t.Errorf("the session made %d dials; expected 0", count)
+		}
+	})
+}
+
+func TestUnneededDialIsNotRepeatedDuringTheRecovery(t *testing.T) {
+	runBehindEdges(t, func(n *testNetwork) {
+		if count := n.readWithRoundTrips(4*time.Second, 4*time.Second, 4*time.Second); count != 1 {
+			t.Errorf("the session made %d dials; expected 1", count)
+		}
+	})
+}
+
+func TestQueuedHandshakeDefersAHedge(t *testing.T) {
+	for isHostUp, expectedDelay := range map[bool]time.Duration{true: slowDialDelay, false: edgeHedgeMargin} {
+		runInVirtualTime(t, func(t *testing.T) {
+			var dialCount atomic.Int64
+			dial := func(ctx context.Context, _ string) (net.Conn, error) {
+				if dialCount.Add(1); !isHostUp {
+					<-ctx.Done()
+					return nil, ctx.Err()
+				}
+				local, remote := net.Pipe()
+				go func() { _, _ = io.Copy(io.Discard, remote) }()
+				return local, nil
+			}
+			var nodes []*Node
+			for _, url := range []string{"https://127.0.0.1:1", "https://127.0.0.1:2", "https://127.0.0.1:3"} {
+				client, err := transport.NewClient(protocol.Endpoint{URL: url}, transport.ClientOptions{Dial: dial, PrefersOneConnection: true, HasDialBudget: true})
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer client.Close()
+				nodes = append(nodes, NewNode(client))
+			}
+			n := &testNetwork{t: t, Balancer: NewBalancer(nodes, BalancerOptions{
+				EdgeCount: 2, RoundTrip: new(RoundTrip), CheckConfiguration: func() error { return nil }, OnOutage: func(<-chan struct{}) {},
+			})}
+			n.options.RoundTrip.AddSample(10 * time.Millisecond)
+			go func() { _, _ = n.sendRequest(Request{}) }()
+			time.Sleep(expectedDelay - time.Millisecond)
+			earlyCount := dialCount.Load()
+			if time.Sleep(100 * time.Millisecond); earlyCount != 1 || dialCount.Load() != 2 {
+				t.Errorf("isHostUp %t: %d dials before %v and %d after; expected 1 and 2", isHostUp, earlyCount, expectedDelay, dialCount.Load())
+			}
+			time.Sleep(testTimeout)
+		})
+	}
+}
