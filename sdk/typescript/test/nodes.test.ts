@@ -6,7 +6,6 @@ import type { TransportResponse } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { isFulfilled } from "../src/protocol/check.js";
 import { Nodes } from "../src/routing/nodes.js";
-import { expectFailure } from "./expected-failure.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
 /** `respond` gets the node's index in the order of first contact, and the number of its earlier requests. */
@@ -116,12 +115,12 @@ test("hedged downloads that share a fast enough link do not time out", (context)
     assert.equal(encoded.length, 480_000);
   }));
 
-test("expected failure: one call reaches the only working one of 12 servers", (context) =>
+test("one call reaches the only working one of 12 servers", (context) =>
   runInVirtualTime(context, async () => {
     const servers = Array.from({ length: 12 }, (_, index) => ({ url: `https://server-${index}`, publicKey: ZERO_HASH }));
     const hosts = new Set<string>();
     const nodes = new Nodes(({ url }) => Promise.resolve({ status: hosts.add(url).size < servers.length ? 503 : 200, body: [] }), {});
     const request = { route: "/v1/read", request: new Uint8Array(), isWrite: false };
     const call = new Scope().run((scope) => nodes.callServer(scope, { edges: [], servers }, request), { timeoutMs: 10_000 });
-    await expectFailure(() => assert.doesNotReject(call));
+    await assert.doesNotReject(call);
   }));

@@ -1,11 +1,14 @@
 // The load that one client adds during a stall or an outage, in virtual time.
 import assert from "node:assert/strict";
 import dns from "node:dns";
+import { once } from "node:events";
+import { type AddressInfo, createServer, type Socket } from "node:net";
 import { test } from "node:test";
 import { Scope } from "../src/concurrency/scope.js";
 import type { Transport } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { connectTls } from "../src/routing/node-tls.js";
+import { createNodeTransport } from "../src/routing/node-transport.js";
 import { Nodes } from "../src/routing/nodes.js";
 import { expectFailure } from "./expected-failure.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
@@ -139,3 +142,84 @@ for (const lastStatus of [503, 0]) {
       await callServer();
     }));
 }
+
+test("a busy edge causes no dial in 18 s, and its client leaves it in the end", (context) =>
+  runInVirtualTime(context, async () => {
+    const urls = new Set<string>();
+    const callServer = createCaller(2, async ({ url }) => {
+      urls.add(url);
+      await sleep(10);
+      return /:[01]\//.test(url) ? BUSY_RESPONSE : { status: 200, body: [] };
+    });
+    const startReads = (count: number) =>
+      Promise.allSettled(Array.from({ length: count }, (_, index) => sleep(1000 * index).then(() => callServer())));
+    await startReads(8);
+    assert.equal(urls.size, 1);
+    await startReads(250);
+    await assert.doesNotReject(callServer());
+  }));
+
+test("a retry time ends the dial of a hedge", (context) =>
+  runInVirtualTime(context, async () => {
+    const signals: AbortSignal[] = [];
+    const callServer = createCaller(0, async ({ signal }) => {
+      const index = signals.push(signal) - 1;
+      await sleep([10, 1000, 1e6][index] ?? 10);
+      return index === 1 ? BUSY_RESPONSE : { status: 200, body: [] };
+    });
+    await callServer();
+    const call = callServer();
+    await sleep(1100);
+    assert.equal(signals[2]?.aborted, true);
+    await call;
+  }));
+
+test("an overloaded edge causes no dial as its latency rises, and one after a stall", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const [latenciesMs, expectedCount] of [
+      [[200, 500, 1300, 2000], 0],
+      [[4000, 4000, 4000], 1],
+    ] as const) {
+      let [latencyMs, dialCount] = [50, 0];
+      const callServer = createCaller(2, async ({ url }) => {
+        if (!url.includes(":0/")) dialCount++;
+        await sleep(latencyMs);
+        return { status: 200, body: [] };
+      });
+      for (latencyMs of [50, 50, 50, ...latenciesMs]) await callServer();
+      assert.equal(dialCount, expectedCount);
+    }
+  }));
+
+test("an outage of every node causes few dials", (context) =>
+  runInVirtualTime(context, async () => {
+    const serverDials = new Set<string>(); // Simultaneous requests share a dial.
+    let edgeDialCount = 0;
+    const callServer = createCaller(2, ({ url }) => {
+      if (/:[01]\//.test(url)) edgeDialCount++;
+      else serverDials.add(`${url} ${performance.now()}`);
+      return sleep(1).then(() => Promise.reject(new Error("connection refused")));
+    });
+    await Promise.allSettled(Array.from({ length: 60 }, (_, index) => sleep(1000 * index).then(() => callServer())));
+    assert.ok(edgeDialCount <= 150 && serverDials.size <= 30, `${edgeDialCount} dials of edges and ${serverDials.size} of servers`);
+  }));
+
+test("a pending handshake outlasts a timeout, and ends with a call that another node has answered", async (context) => {
+  const sockets: Socket[] = [];
+  const server = createServer((socket) => sockets.push(socket.resume()));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const { transport, closeConnections } = createNodeTransport(new Map());
+  context.after(() => (closeConnections(), server.close()));
+  const url = `https://127.0.0.1:${(server.address() as AddressInfo).port}/`;
+  const startRequest = ({ signal }: Scope) =>
+    void transport({ url, pinnedKey: undefined, body: new Uint8Array(), signal }).catch(() => undefined);
+  const expired = new Scope();
+  startRequest(expired);
+  const [socket] = (await once(server, "connection")) as [Socket];
+  expired.cancel(new Error("timeout"));
+  await sleep(50);
+  assert.equal(socket.closed, false);
+  await new Scope().run((scope) => Promise.resolve(startRequest(scope)));
+  await once(socket, "close", { signal: AbortSignal.timeout(5000) });
+  assert.equal(sockets.length, 1);
+});

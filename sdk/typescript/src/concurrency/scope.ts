@@ -1,7 +1,8 @@
 import { TallyrodError } from "../errors.js";
 import { Deadline } from "./deadline.js";
 
-const FINISHED = new TallyrodError("unavailable", "the call has finished");
+/** Cancels the work that a finished call no longer needs. */
+export const FINISHED = new TallyrodError("unavailable", "the call has finished");
 
 /** What ends a scope besides its parent. */
 export interface ScopeLimits {

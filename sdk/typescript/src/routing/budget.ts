@@ -1,44 +1,89 @@
-import { getHttpStatus, OVERLOADED_STATUS } from "./status-error.js";
+import type { Endpoint } from "../protocol/configuration.js";
+import { applyJitter, type NodeHealth, SLOW_DIAL_DELAY_MS } from "./health.js";
+import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS } from "./status-error.js";
 
 /** A dial that brings no answer uses the budget for an interval in this range. Edges fail over by themselves, so with them it is the longest. */
 const MIN_DIAL_INTERVAL_MS = 1500;
 const MAX_DIAL_INTERVAL_MS = 4000;
-/** For `SLOW_MEMORY_MS` after a replica has proved slow and not dead, a call dials another only after `SLOW_DIAL_DELAY_MS` of silence. */
+/** After this many dials that were refused at once, the intervals let a call reach all other replicas in `REFUSAL_SWEEP_MS`. */
+const PROMPT_REFUSAL_COUNT = 2;
+const REFUSAL_SWEEP_MS = 6000;
+/** With edges, each dial of a server that brings no answer doubles the time until the next, up to this. */
+const MAX_FALLBACK_INTERVAL_MS = 16_000;
+/** For this long after a replica has proved slow and not dead, a call dials another only after `SLOW_DIAL_DELAY_MS` of silence. */
 export const SLOW_MEMORY_MS = 30_000;
-export const SLOW_DIAL_DELAY_MS = 3000;
 const UNAVAILABLE_STATUS = 503;
 
+/** The nodes of the provider. A client prefers `edges`, in their order. */
+export interface Provider {
+  edges: Endpoint[];
+  servers: Endpoint[];
+}
+
+/** Reports whether `endpoint` is a server of a provider that has edges. */
+export function isFallback({ edges }: Provider, endpoint: Endpoint): boolean {
+  return edges.length > 0 && !edges.includes(endpoint);
+}
+
 /**
- * Lets a client have one unanswered dial to a further replica at a time. The handshakes of
- * every client with every replica would turn a stall into an overload (journal/retry-budget.md).
+ * Covers every dial to the provider that a late or failed call causes, and allows one unanswered dial at a time. The handshakes
+ * of every client with every replica would turn a stall into an overload (journal/provider-dial-budget.md).
  */
 export class DialBudget {
   /** The dial to this node has the budget until `#spentUntil`. It is undefined after a refund. */
-  #node: { callCount: number } | undefined;
+  #node: NodeHealth | undefined;
   #spentUntil = 0;
   #intervalMs = 0;
+  /** Counts the dials since the latest success that were followed by another without a call in flight. */
+  #refusalCount = 0;
+  /** A client with edges dials no server earlier. */
+  #fallbackAt = 0;
+  #fallbackIntervalMs = 0;
+  /** The time of the latest answer or retry time of any node. */
+  #aliveAt = 0;
   #slowUntil = 0;
+  /** Until then, a hedge of an edge waits for twice `SLOW_DIAL_DELAY_MS`. */
+  #overloadedUntil = 0;
 
   /** Returns when a call that began at `startedAt` may dial. An older call comes first, because it has passed more nodes. */
-  getDialTime(startedAt: number, isHedge: boolean): number {
+  getDialTime(startedAt: number, isHedge: boolean, isFallbackDial: boolean): number {
     const rankMs = Math.max(Math.min(startedAt - this.#spentUntil, 0) + 2 * this.#intervalMs, 0) / 100;
+    // Answers to other calls defer the dial by at most one more delay.
+    const silentSince = Math.min(Math.max(startedAt, this.#aliveAt), startedAt + SLOW_DIAL_DELAY_MS);
     return Math.max(
       this.#node ? this.#spentUntil + rankMs : 0,
-      isHedge && startedAt < this.#slowUntil ? startedAt + SLOW_DIAL_DELAY_MS : 0,
+      isFallbackDial ? this.#fallbackAt : 0,
+      isHedge && startedAt < this.#slowUntil ? silentSince + SLOW_DIAL_DELAY_MS : 0,
+      isHedge && startedAt < this.#overloadedUntil ? startedAt + 2 * SLOW_DIAL_DELAY_MS : 0,
     );
   }
 
-  /** Pays for a dial to `node`. The interval doubles while the previous dial is unanswered too. */
-  spend(node: { callCount: number }, hasEdges: boolean): void {
-    const intervalMs = this.#node?.callCount ? 2 * this.#intervalMs : MIN_DIAL_INTERVAL_MS;
-    this.#intervalMs = hasEdges ? MAX_DIAL_INTERVAL_MS : Math.min(intervalMs, MAX_DIAL_INTERVAL_MS);
-    this.#node = node;
-    this.#spentUntil = performance.now() + this.#intervalMs;
+  /** Pays for a dial to `endpoint`, whose health is `node`. The interval doubles while the previous dial is unanswered too. */
+  spend(node: NodeHealth, provider: Provider, endpoint: Endpoint): void {
+    let intervalMs = MIN_DIAL_INTERVAL_MS;
+    if (provider.edges.length > 0) intervalMs = MAX_DIAL_INTERVAL_MS;
+    else if (this.#node?.callCount) intervalMs = Math.min(Math.max(2 * this.#intervalMs, intervalMs), MAX_DIAL_INTERVAL_MS);
+    else if (this.#node && ++this.#refusalCount >= PROMPT_REFUSAL_COUNT)
+      intervalMs = Math.min(intervalMs, REFUSAL_SWEEP_MS / provider.servers.length);
+    [this.#node, this.#intervalMs, this.#spentUntil] = [node, intervalMs, performance.now() + applyJitter(intervalMs, 8)];
+    if (!isFallback(provider, endpoint)) return;
+    this.#fallbackIntervalMs = Math.min(Math.max(2 * this.#fallbackIntervalMs, MAX_DIAL_INTERVAL_MS), MAX_FALLBACK_INTERVAL_MS);
+    this.#fallbackAt = performance.now() + applyJitter(this.#fallbackIntervalMs, 2);
   }
 
-  /** Refunds the dial unless `node` is overloaded or unavailable. `fetch` cannot tell a refused connection from a refused handshake. */
-  recordOutcome(node: object, error?: unknown): void {
-    if (node === this.#node && ![OVERLOADED_STATUS, UNAVAILABLE_STATUS].includes(getHttpStatus(error))) this.#node = undefined;
+  /** Refunds the dial unless `node` is overloaded or unavailable. `error` is undefined after an answer. */
+  recordOutcome(node: NodeHealth, isFallbackNode: boolean, error?: unknown): void {
+    if (error === undefined || getRetryAfterMs(error) > 0) this.#aliveAt = performance.now();
+    if (error === undefined) this.#refusalCount = this.#fallbackAt = this.#fallbackIntervalMs = 0;
+    if (node !== this.#node || [OVERLOADED_STATUS, UNAVAILABLE_STATUS].includes(getHttpStatus(error))) return;
+    this.#node = undefined;
+    // Otherwise the clients would reach the servers as often as the edges when all return from an outage.
+    if (isFallbackNode && !node.isUnreachable) [this.#fallbackAt, this.#fallbackIntervalMs] = [0, this.#fallbackIntervalMs / 2];
+  }
+
+  /** Notes that an edge has shown life while the dial of its hedge was pending. */
+  recordUnneededDial(): void {
+    this.#overloadedUntil = performance.now() + SLOW_MEMORY_MS;
   }
 
   /** Notes that a replica has answered late, or has named a retry time. */

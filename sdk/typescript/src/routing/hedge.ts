@@ -1,8 +1,9 @@
-import type { Scope } from "../concurrency/scope.js";
+import { FINISHED, type Scope } from "../concurrency/scope.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { describeError } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
-import { type DialBudget, SLOW_DIAL_DELAY_MS } from "./budget.js";
+import { type DialBudget, isFallback, type Provider } from "./budget.js";
+import { MAX_OVERLOAD_WAIT_MS, type NodeHealth, SLOW_DIAL_DELAY_MS } from "./health.js";
 import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS, type RoundTrip } from "./round-trip.js";
 import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS } from "./status-error.js";
 
@@ -12,36 +13,12 @@ const MAX_BACKOFF_MS = 1000;
 const MAX_BUSY_WAIT_MS = 1500;
 /** How long progress defers the hedge of a call to the auditors. A faulty one can send padding at any rate. */
 const MIN_TRANSFER_MS = 1000;
-/** How long a replica that refuses with a retry time keeps its client from dialing another. */
-const MAX_OVERLOAD_WAIT_MS = 4000;
 /** How often a waiting call looks for a refund, or for a connection that another call has opened. */
 const BUDGET_POLL_INTERVAL_MS = 50;
-/** How long a server waits before its edges are checked again. An edge whose retry time ends meanwhile comes first. */
-const EDGE_POLL_INTERVAL_MS = 500;
 /** How long a call goes on with the remaining nodes after most have refused it. */
 const REFUSAL_TIMEOUT_MS = 2000;
-/** How long after its last answer a connection is assumed to be open. `fetch` does not tell. */
-const CONNECTION_LIFETIME_MS = 5000;
 /** The slowest download that counts as progress: about 16 KiB/s. */
 export const MAX_DOWNLOAD_MS_PER_BYTE = 0.06;
-
-/** What all calls of a client have seen of one node. Times are those of `performance.now`. */
-export class NodeHealth {
-  answeredAt = -Infinity;
-  /** Unlike `answeredAt`, it includes every HTTP status. */
-  respondedAt = -Infinity;
-  /** "busy" is a refusal with a retry time. */
-  lastOutcome: "answer" | "busy" | "error" = "error";
-  /** Until then, the node is tried last. */
-  suspendedUntil = 0;
-  /** The number of unanswered reads and writes. */
-  callCount = 0;
-
-  /** Reports whether a request at `time` probably needs no handshake. */
-  isConnected(time: number): boolean {
-    return time < this.respondedAt + CONNECTION_LIFETIME_MS;
-  }
-}
 
 /** Which nodes a call tries, and when it ends. */
 export interface CallPlan<T> {
@@ -66,7 +43,7 @@ export interface CallPlan<T> {
 interface HedgedPlan<T> extends CallPlan<T> {
   roundTrip: RoundTrip;
   hedgeDelayMs: number;
-  attempt: (endpoint: Endpoint, onProgress: (byteCount: number) => void) => Promise<T>;
+  attempt: (scope: Scope, endpoint: Endpoint, onProgress: (byteCount: number) => void) => Promise<T>;
   getHealth: (endpoint: Endpoint) => NodeHealth;
   onSilence: (endpoint: Endpoint) => void;
   replicas?: ReplicaPlan | undefined;
@@ -76,9 +53,9 @@ interface HedgedPlan<T> extends CallPlan<T> {
 export interface ReplicaPlan {
   budget: DialBudget;
   isOverloaded: () => boolean;
-  /** Reports whether `target` is an unconnected server, and an edge has shown life to the call that began at `startedAt`. */
-  hasLiveEdge: (target: Endpoint, startedAt: number) => boolean;
-  hasEdges: boolean;
+  /** Returns until when a live node keeps the call that began at `startedAt` from dialing `target`. */
+  getDeferralEnd: (target: Endpoint, startedAt: number) => number;
+  provider: Provider;
   needsDial: (endpoint: Endpoint) => boolean;
   onOverload: (refusal: unknown) => void;
 }
@@ -88,6 +65,8 @@ interface Target {
   endpoint: Endpoint;
   state: "unstarted" | "running" | "late" | "failed" | "refused" | "succeeded";
   error?: unknown;
+  /** The scope of the latest attempt. */
+  scope?: Scope;
   retryAt: number;
   startedAt: number;
   /** When the attempt is late, unless its node answers other calls. */
@@ -215,17 +194,22 @@ export class HedgedCall<T> {
     // A hedge adds to an overload even on an open connection.
     const hedgeAt = replicas?.isOverloaded() && this.#listTargets("running", "late").length > 0 ? this.#startedAt + SLOW_DIAL_DELAY_MS : 0;
     if (hedgeAt > now) return hedgeAt;
-    if (this.#targets[0]?.state !== "unstarted" && replicas?.hasLiveEdge(endpoint, this.#startedAt)) return now + EDGE_POLL_INTERVAL_MS;
-    if (this.#targets[0]?.state === "unstarted" || !(replicas?.needsDial(endpoint) ?? !getHealth(endpoint).isConnected(now))) return 0;
-    const budgetAt = replicas?.budget.getDialTime(this.#startedAt, this.#listTargets("running", "late").length > 0) ?? 0;
-    const dialAt = Math.max(budgetAt, state === "unstarted" ? this.#firstDialAt : 0);
+    if (this.#targets[0]?.state === "unstarted") return 0;
+    const needsDial = replicas?.needsDial(endpoint) ?? !getHealth(endpoint).isConnected(now);
+    const isHedge = this.#listTargets("running", "late").length > 0;
+    const dialAt = Math.max(
+      replicas ? getHealth(endpoint).redialAt : 0,
+      needsDial && state === "unstarted" ? this.#firstDialAt : 0,
+      needsDial && replicas ? replicas.getDeferralEnd(endpoint, this.#startedAt) : 0,
+      needsDial && replicas ? replicas.budget.getDialTime(this.#startedAt, isHedge, isFallback(replicas.provider, endpoint)) : 0,
+    );
     return dialAt > now ? dialAt : 0;
   }
 
   #startAttempt(target: Target, now: number): void {
     const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTrip, replicas } = this.plan;
     if (this.#targets[0]?.state !== "unstarted" && replicas?.needsDial(target.endpoint))
-      replicas.budget.spend(getHealth(target.endpoint), replicas.hasEdges);
+      replicas.budget.spend(getHealth(target.endpoint), replicas.provider, target.endpoint);
     const delayMs = hedgeDelayMs + holdMs;
     const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
     // The delays double, so that a slow link carries few copies.
@@ -233,15 +217,30 @@ export class HedgedCall<T> {
     const recordProgress = (byteCount: number) => {
       if (!this.plan.hedgesToAll) target.dueAt = Math.min(performance.now() + delayMs, dueAt + byteCount * MAX_DOWNLOAD_MS_PER_BYTE);
     };
-    attempt(target.endpoint, recordProgress).then(
-      (result) => this.#recordSuccess(target, result),
-      (error: unknown) => this.#recordFailure(target, error),
-    );
+    this.scope
+      .run((scope) => attempt((target.scope = scope), target.endpoint, recordProgress))
+      .then(
+        (result) => this.#recordSuccess(target, result),
+        (error: unknown) => this.#recordFailure(target, error),
+      );
     this.#advance();
   }
 
+  /** Ends the hedges of `target` that still need a handshake, because its node is alive. */
+  #cancelHedgedDials(target: Target, { budget, provider }: ReplicaPlan): void {
+    for (const { startedAt, endpoint, scope } of this.#listTargets("running", "late")) {
+      if (startedAt <= target.startedAt || this.plan.getHealth(endpoint).isConnected(performance.now())) continue;
+      scope?.cancel(FINISHED);
+      if (provider.edges.length > 0) budget.recordUnneededDial();
+    }
+  }
+
   #recordSuccess(target: Target, result: T): void {
-    if (target.state === "late") this.plan.replicas?.budget.recordSlowAnswer();
+    const { replicas } = this.plan;
+    if (target.state === "late" && replicas) {
+      replicas.budget.recordSlowAnswer();
+      this.#cancelHedgedDials(target, replicas);
+    }
     target.state = "succeeded";
     if (this.#results.push(result) >= this.#neededCount && (this.plan.isComplete?.(this.#results) ?? true)) this.#finish?.();
     else this.#advance();
@@ -250,7 +249,7 @@ export class HedgedCall<T> {
   #recordFailure(target: Target, error: unknown): void {
     if (this.scope.signal.aborted) return;
     const now = performance.now();
-    target.error = this.#lastError = error;
+    if (error !== FINISHED) target.error = this.#lastError = error;
     target.state = (this.plan.isFinal?.(error, target.endpoint) ?? hasCode(error, "refused")) ? "refused" : "failed";
     if (target.state === "refused") {
       this.#lastRefusalAt = now;
@@ -279,6 +278,7 @@ export class HedgedCall<T> {
       this.#firstDialAt = this.#firstOverloadAt + MAX_OVERLOAD_WAIT_MS;
       this.#hasRetryTime = true;
       replicas.budget.recordSlowAnswer();
+      this.#cancelHedgedDials(target, replicas);
     } else if (this.#neededCount === 1 && !hedgesToAll && (retryAfterMs > 0 || this.#overloadCount > 1)) {
       this.#firstDialAt = Math.max(this.#firstDialAt, this.#firstOverloadAt + Math.min(MAX_BACKOFF_MS, maxHedgeDelayMs));
     }

@@ -29,6 +29,7 @@ export async function connectTls(
   pinnedKey: Hex | undefined,
   protocols: string[],
   sessions: SessionCache,
+  signal?: AbortSignal,
 ): Promise<tls.TLSSocket> {
   const host = url.hostname.replace(/^\[|\]$/g, "");
   const port = Number(url.port || 443);
@@ -36,11 +37,14 @@ export async function connectTls(
   const sessionKey = `${address}/${pinnedKey ?? ""}`;
   const session = sessions.get(sessionKey);
   const timeout = new AbortController();
+  signal?.addEventListener("abort", () => timeout.abort());
   let timer: ReturnType<typeof setTimeout> | undefined;
   let socket: tls.TLSSocket | undefined;
   try {
     const tunnel = await openTunnel(address, AbortSignal.timeout(TUNNEL_TIMEOUT_MS));
     const addresses = tunnel ? [] : await resolveAddresses(host);
+    if (signal?.aborted) tunnel?.destroy();
+    signal?.throwIfAborted();
     timer = setTimeout(() => timeout.abort(), HANDSHAKE_TIMEOUT_MS).unref();
     socket = tls.connect({
       host,
@@ -56,7 +60,7 @@ export async function connectTls(
     return socket.on("session", (ticket) => sessions.set(sessionKey, ticket));
   } catch (error) {
     socket?.destroy();
-    throw timeout.signal.aborted ? new Error(`TLS handshake timeout after ${HANDSHAKE_TIMEOUT_MS} ms`) : error;
+    throw timeout.signal.aborted && !signal?.aborted ? new Error(`TLS handshake timeout after ${HANDSHAKE_TIMEOUT_MS} ms`) : error;
   } finally {
     clearTimeout(timer);
   }

@@ -2,7 +2,7 @@ import * as http from "node:http";
 import * as https from "node:https";
 import type { Duplex } from "node:stream";
 import type { TLSSocket } from "node:tls";
-import { runDetached } from "../concurrency/scope.js";
+import { FINISHED } from "../concurrency/scope.js";
 import { BoundedMap } from "../protocol/bounded-map.js";
 import type { Hex } from "../protocol/bytes.js";
 import { getTimeoutHeader, Http2Connection, SILENCE_TIMEOUT_MS } from "./node-http2.js";
@@ -35,7 +35,8 @@ function sendWithHttp1(call: TransportRequest, tlsAgent?: https.Agent): Promise<
 /** The verified connections to one node: one for HTTP/2, if the peer has that, and the agent's own for HTTP/1.1. */
 class ConnectionPool extends https.Agent {
   #http2: Http2Connection | undefined;
-  #connecting: Promise<void> | undefined;
+  /** The pending dial, and the number of requests that need it. It outlasts their timeouts. */
+  #dial: { finished: Promise<void>; controller: AbortController; requestCount: number } | undefined;
   #lacksHttp2 = false;
   /** The connection on which the peer declined HTTP/2, until a request takes it. */
   #spareSocket: TLSSocket | undefined;
@@ -50,7 +51,7 @@ class ConnectionPool extends https.Agent {
 
   async sendRequest(request: TransportRequest): Promise<TransportResponse> {
     if (this.#lacksHttp2 || request.body.length > MAX_MULTIPLEXED_BYTES) return sendWithHttp1(request, this);
-    if (!this.#http2?.isOpen) await (this.#connecting ??= this.#negotiateProtocol().finally(() => (this.#connecting = undefined)));
+    if (!this.#http2?.isOpen) await this.#awaitDial(request.signal);
     request.signal.throwIfAborted();
     return this.#http2?.sendRequest(request) ?? sendWithHttp1(request, this);
   }
@@ -67,12 +68,29 @@ class ConnectionPool extends https.Agent {
     super.destroy();
     this.#http2?.close();
     this.#spareSocket?.destroy();
-    if (this.#connecting) runDetached(this.#connecting.then(() => this.destroy()));
+    this.#dial?.controller.abort();
   }
 
-  async #negotiateProtocol(): Promise<void> {
+  /** Closes the dial once every call that waits for it has finished elsewhere, so that the node skips its handshake. */
+  #awaitDial(signal: AbortSignal): Promise<void> {
+    if (!this.#dial || this.#dial.controller.signal.aborted) {
+      const controller = new AbortController();
+      const finished = this.#negotiateProtocol(controller.signal).finally(() => {
+        if (this.#dial?.controller === controller) this.#dial = undefined;
+      });
+      this.#dial = { finished, controller, requestCount: 0 };
+    }
+    const dial = this.#dial;
+    dial.requestCount++;
+    signal.addEventListener("abort", () => {
+      if (--dial.requestCount === 0 && signal.reason === FINISHED && this.#dial === dial) dial.controller.abort();
+    });
+    return dial.finished;
+  }
+
+  async #negotiateProtocol(signal: AbortSignal): Promise<void> {
     const startedAt = performance.now();
-    const socket = await connectTls(this.url, this.pinnedKey, ["h2", "http/1.1"], this.sessions);
+    const socket = await connectTls(this.url, this.pinnedKey, ["h2", "http/1.1"], this.sessions, signal);
     this.#lacksHttp2 = socket.alpnProtocol !== "h2";
     this.#http2 = this.#lacksHttp2 ? undefined : new Http2Connection(this.url.origin, socket, performance.now() - startedAt);
     if (this.#lacksHttp2) this.#spareSocket = socket.on("error", () => undefined); // an error makes it unwritable

@@ -5,19 +5,18 @@ import { decodeText, generateRandomHex, type Hex, ZERO_HASH } from "../protocol/
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { hashKey } from "../protocol/hash.js";
-import { DialBudget } from "./budget.js";
-import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, NodeHealth, type ReplicaPlan } from "./hedge.js";
+import { DialBudget, isFallback, type Provider } from "./budget.js";
+import { NodeHealth } from "./health.js";
+import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, type ReplicaPlan } from "./hedge.js";
 import { Limiter } from "./limiter.js";
 import { RoundTrip } from "./round-trip.js";
 import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS, StatusError } from "./status-error.js";
 import { readBody, type Transport } from "./transport.js";
 
+export type { Provider };
+
 /** How long a node that failed or stayed silent is tried last. */
 const SUSPENSION_MS = 5000;
-/** Outlasts an election. An edge fails over by itself, so an earlier hedge would mostly add a handshake. */
-const EDGE_HEDGE_MARGIN_MS = 1000;
-/** For how long an edge that shows life keeps its client from dialing a server. It exceeds the longest pause for a retry time. */
-const EDGE_SILENCE_MS = 5000;
 const MAX_REFUSAL_BYTES = 1024;
 /** Fits TCP's initial window, so such an exchange takes one round trip. */
 const MAX_SMALL_TRANSFER_BYTES = 14 << 10;
@@ -54,12 +53,6 @@ export interface NodeCall<T> extends CallPlan<T>, AttemptHook {
 
 /** The number of edges that a client keeps. */
 export const MAX_EDGES = 2;
-
-/** The nodes of the provider. A client prefers `edges`, in their order. */
-export interface Provider {
-  edges: Endpoint[];
-  servers: Endpoint[];
-}
 
 /** A read or a write for any replica of a log. */
 export interface ServerRequest extends AttemptHook {
@@ -106,9 +99,11 @@ export class Nodes {
     return ranked.sort((first, second) => first.rank - second.rank).map(({ endpoint }) => endpoint);
   }
 
-  /** Returns the node of `provider` to which the client has a connection, or will have. */
+  /** Returns the node of `provider` to which the client has a connection, or will have. It prefers a silent one to a dial outside the budget. */
   getCurrentServer(provider: Provider): Endpoint {
-    return getElement(this.#orderServers(provider), 0);
+    const ordered = this.#orderServers(provider);
+    const first = getElement(ordered, 0);
+    return (this.#needsDial(first) ? ordered.find((node) => this.#getHealth(node).callCount > 0) : undefined) ?? first;
   }
 
   /** Returns the healthy ones of `listed` that this client prefers, and moves it there unless it is on one of them. */
@@ -146,14 +141,12 @@ export class Nodes {
       };
       const { status, content } = await scope.wait(exchangeMessages()).catch((error: unknown) => {
         signal.throwIfAborted();
-        this.#getHealth(endpoint).lastOutcome = "error";
+        this.#getHealth(endpoint).recordNetworkError();
         throw new TallyrodError("unavailable", `${url}: ${describeError(error)}`);
       });
       const health = this.#getHealth(endpoint);
       const refusal = status === 200 ? undefined : new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
-      health.respondedAt = performance.now();
-      health.lastOutcome = status === OVERLOADED_STATUS && refusal?.retryAfterMs ? "busy" : refusal ? "error" : "answer";
-      if (health.lastOutcome !== "error") Object.assign(health, { answeredAt: health.respondedAt, suspendedUntil: 0 });
+      health.recordResponse(status === OVERLOADED_STATUS && refusal?.retryAfterMs ? "busy" : refusal ? "error" : "answer");
       if (refusal) throw refusal;
       return content;
     });
@@ -167,16 +160,19 @@ export class Nodes {
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
     const limiter = isWrite ? this.#writeLimiter : this.#readLimiter;
     const isUsable = ({ url }: Endpoint) => url !== this.#rejectedUrl && !avoidedUrls?.includes(url) && !excludedUrls?.includes(url);
-    // The servers cannot take the connections of the edges' clients, least of all while they are the cause of the delay.
-    const findLiveEdge = (target: Endpoint, startedAt: number) =>
-      provider.edges.includes(target) || this.#getHealth(target).isConnected(performance.now())
-        ? undefined
-        : provider.edges.find((edge) => isUsable(edge) && this.#isLive(edge, startedAt));
+    // The other nodes probably have the problem of a busy one, and handshakes would prolong it.
+    const findLiveNode = (target: Endpoint, startedAt: number) => {
+      const isServer = !provider.edges.includes(target);
+      return [...provider.edges, ...(isServer ? provider.servers : [])]
+        .filter((node) => node !== target && isUsable(node))
+        .map((node) => ({ node, endsAt: this.#getHealth(node).getDeferralEnd(provider.edges.includes(node), isServer, startedAt) }))
+        .sort((first, second) => second.endsAt - first.endsAt)[0];
+    };
     const replicas: ReplicaPlan = {
-      hasLiveEdge: (target, startedAt) => findLiveEdge(target, startedAt) !== undefined,
+      getDeferralEnd: (target, startedAt) => findLiveNode(target, startedAt)?.endsAt ?? 0,
       budget: this.#budget,
       isOverloaded: () => this.#readLimiter.isOverloaded,
-      hasEdges: provider.edges.length > 0,
+      provider,
       needsDial: (endpoint) => this.#needsDial(endpoint),
       onOverload: (refusal) => limiter.recordRefusal(refusal, isWrite ? 0 : getRetryAfterMs(refusal)),
     };
@@ -185,11 +181,10 @@ export class Nodes {
       const included = servers.filter(({ url }) => !excludedUrls?.includes(url));
       const candidates = included.length > 0 ? included : servers;
       const first = getElement(candidates, 0);
+      const now = performance.now();
+      const live = this.#getHealth(first).isConnected(now) ? undefined : findLiveNode(first, now);
       const call = {
-        endpoints: this.#admitFirstAttempt(
-          [...new Set([findLiveEdge(first, performance.now()) ?? first, ...candidates])],
-          replicas.hasEdges,
-        ),
+        endpoints: this.#admitFirstAttempt([...new Set([live && live.endsAt > now ? live.node : first, ...candidates])], provider),
         route,
         request,
         beforeAttempt,
@@ -214,31 +209,25 @@ export class Nodes {
     return this.#runCall(scope, { ...call, endpoints: this.#moveSuspendedLast(call.endpoints) });
   }
 
-  /** Reports whether `edge` has answered since `startedAt`, or is refusing with retry times. */
-  #isLive(edge: Endpoint, startedAt: number): boolean {
-    const { answeredAt, lastOutcome } = this.#getHealth(edge);
-    return (
-      performance.now() < answeredAt + EDGE_SILENCE_MS && (lastOutcome === "busy" || (lastOutcome === "answer" && answeredAt > startedAt))
-    );
-  }
-
   #needsDial(endpoint: Endpoint): boolean {
     const health = this.#getHealth(endpoint);
     return health.callCount === 0 && !health.isConnected(performance.now());
   }
 
   /** Returns `servers`, after one that is being called if the first needs a dial that the budget lacks. */
-  #admitFirstAttempt(servers: Endpoint[], hasEdges: boolean): Endpoint[] {
+  #admitFirstAttempt(servers: Endpoint[], provider: Provider): Endpoint[] {
     const [first, now] = [getElement(servers, 0), performance.now()];
     const busy = servers.find((server) => this.#getHealth(server).callCount > 0);
     const isConnected = (server: Endpoint) => this.#getHealth(server).isConnected(now);
-    if (!busy || isConnected(first)) return servers;
-    if (this.#needsDial(first) && now >= this.#budget.getDialTime(now, true)) {
-      this.#budget.spend(this.#getHealth(first), hasEdges);
+    const isFallbackDial = isFallback(provider, first);
+    // The only connection of a client is free, unless it is to a server in place of an edge.
+    if ((!busy && !isFallbackDial) || isConnected(first)) return servers;
+    if (this.#needsDial(first) && now >= this.#budget.getDialTime(now, busy !== undefined, isFallbackDial)) {
+      this.#budget.spend(this.#getHealth(first), provider, first);
       return servers;
     }
     // A call does not wait for another's dial while a connection is open, because an overloaded node serves handshakes last.
-    return [...new Set([servers.find(isConnected) ?? busy, ...servers])];
+    return [...new Set([servers.find(isConnected) ?? busy ?? servers.find((node) => !isFallback(provider, node)) ?? first, ...servers])];
   }
 
   #moveSuspendedLast(endpoints: Endpoint[]): Endpoint[] {
@@ -273,6 +262,7 @@ export class Nodes {
       const startedAt = performance.now();
       const health = this.#getHealth(endpoint);
       const isConnected = health.isConnected(startedAt);
+      const isFallbackNode = replicas !== undefined && isFallback(replicas.provider, endpoint);
       if (replicas) health.callCount++;
       const recordProgress = (byteCount: number) => {
         onProgress(byteCount);
@@ -285,15 +275,19 @@ export class Nodes {
         maxByteCount = Math.max(maxByteCount, byteCount);
       };
       if (call.beforeAttempt) await call.beforeAttempt();
-      const response = await this.callNode(scope, endpoint, call.route, call.request, recordProgress)
+      const response = await (
+        !replicas || health.admitAttempt()
+          ? this.callNode(scope, endpoint, call.route, call.request, recordProgress)
+          : Promise.reject(new TallyrodError("unavailable", `${this.getUrl(endpoint, call.route)}: the latest connections have failed`))
+      )
         .catch((error: unknown) => {
           const status = getHttpStatus(error);
           if (!scope.signal.aborted && (status === 0 || status >= 500)) suspend(endpoint);
-          if (!scope.signal.aborted) replicas?.budget.recordOutcome(health, error);
+          if (!scope.signal.aborted) replicas?.budget.recordOutcome(health, isFallbackNode, error);
           throw error;
         })
         .finally(() => replicas && health.callCount--);
-      replicas?.budget.recordOutcome(health);
+      replicas?.budget.recordOutcome(health, isFallbackNode);
       if (requestByteCount + response.length <= MAX_SMALL_TRANSFER_BYTES && !call.holdMs) {
         const durationMs = performance.now() - startedAt;
         if (call.latency && isConnected) call.latency.addSample(durationMs);
@@ -333,14 +327,14 @@ export class Nodes {
         this.#uploadByteCount -= requestByteCount;
       });
     };
-    const edgeDelayMs = replicas?.hasEdges && this.roundTrip.isMeasured ? this.roundTrip.estimateMs + EDGE_HEDGE_MARGIN_MS : 0;
+    const edgeDelayMs = replicas?.provider.edges.length && this.roundTrip.isMeasured ? this.roundTrip.edgeHedgeDelayMs : 0;
     parent.deadline?.recordUpload(uploadMs);
     return parent.run((scope) =>
       new HedgedCall<T>(scope, {
         ...call,
         roundTrip: this.roundTrip,
         hedgeDelayMs: Math.max((call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs, edgeDelayMs) + uploadMs,
-        attempt: (endpoint, onProgress) => (requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt)(scope, endpoint, onProgress),
+        attempt: requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt,
         getHealth: (endpoint) => this.#getHealth(endpoint),
         onSilence: suspend,
         replicas,

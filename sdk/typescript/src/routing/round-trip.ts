@@ -1,9 +1,13 @@
+import { SLOW_DIAL_DELAY_MS } from "./health.js";
+
 /** Applies until the first sample, so that a new client on a slow link does not hedge its first request. */
 const INITIAL_ROUND_TRIP_MS = 600;
 const MAX_ROUND_TRIP_MS = 2000;
 /** A node may be silent for the round trip and a margin between these bounds before another is tried too. */
 export const MIN_HEDGE_MARGIN_MS = 200;
 const MAX_HEDGE_MARGIN_MS = 1000;
+const MIN_EDGE_MARGIN_MS = 1000;
+const EDGE_VARIATION_FACTOR = 16;
 /** What TCP and TLS 1.3 take before a request. */
 export const HANDSHAKE_ROUND_TRIPS = 2;
 
@@ -16,6 +20,11 @@ export class RoundTrip {
   /** How long a node may be silent on an open connection. */
   get hedgeDelayMs(): number {
     return this.estimateMs + Math.min(Math.max(4 * this.#variationMs, MIN_HEDGE_MARGIN_MS), MAX_HEDGE_MARGIN_MS);
+  }
+
+  /** The same for an edge, which fails over by itself. The margin outlasts an election, and outgrows the latency at the start of an overload. */
+  get edgeHedgeDelayMs(): number {
+    return this.estimateMs + Math.min(Math.max(EDGE_VARIATION_FACTOR * this.#variationMs, MIN_EDGE_MARGIN_MS), SLOW_DIAL_DELAY_MS);
   }
 
   /** Takes an estimate that the first sample replaces: a stored one, or a time that may include handshakes. */
