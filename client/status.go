@@ -147,7 +147,7 @@ func (s *statusChecker) awaitRecent(ctx context.Context) error {
 func (s *statusChecker) renew(now time.Time) *status.Check {
 	check := s.tracker.Renew(now)
 	if asked := s.askedProvider.Load(); asked != nil && asked != s.getProvider() {
-		s.tracker.ChangeProvider()
+		s.tracker.ChangeProvider(now)
 	}
 	return check
 }

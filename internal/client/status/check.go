@@ -69,8 +69,10 @@ type Check struct {
 	// Err is nil if a finished check has found the status.
 	Err error
 
-	request protocol.StatusRequest
-	// resultTime is when the check failed, or else when it chose its nonce, because a relay can hold back a response.
+	// seed is secret. It gives the check's jitter and the nonce of each of its sentCount requests.
+	seed      protocol.Hash
+	sentCount uint64
+	// resultTime is when the check failed, or else when it sent the request that succeeded, because a relay can hold back a response.
 	resultTime time.Time
 	// lag is by how much the status was outdated at resultTime, at most.
 	lag time.Duration
@@ -100,7 +102,7 @@ type retry struct {
 
 // addJitter returns base and the check's random share of maxJitter.
 func (c *Check) addJitter(base, maxJitter time.Duration) time.Duration {
-	return base + maxJitter*time.Duration(c.request.Challenge[0])/256
+	return base + maxJitter*time.Duration(c.seed[0])/256
 }
 
 // Request is one call of a Check.
@@ -114,6 +116,7 @@ type Request struct {
 	Timeout time.Duration
 
 	number int
+	sentAt time.Time
 	// retryDelay is 0 for the first request to a source.
 	retryDelay time.Duration
 	// lagSlots is that of the verified response.
@@ -148,12 +151,12 @@ func CheckProofCount(genesis *protocol.Genesis, proofCount, refusalCount int, ca
 }
 
 func (t *Tracker) startCheck(now time.Time) *Check {
-	t.latest = &Check{request: protocol.NewStatusRequest(t.GenerateHash()), resultTime: now}
-	t.sendRequest(SourceProvider)
+	t.latest = &Check{seed: t.GenerateHash()}
+	t.sendRequest(now, SourceProvider)
 	return t.latest
 }
 
-func (t *Tracker) sendRequest(source Source) {
+func (t *Tracker) sendRequest(now time.Time, source Source) {
 	check := t.latest
 	check.pendingCount++
 	check.latestSource, check.latestRequest = source, check.latestRequest+1
@@ -161,18 +164,23 @@ func (t *Tracker) sendRequest(source Source) {
 	if source == SourceValidators {
 		timeout = validatorTimeout + connectionRoundTrips*t.GetRoundTrip()
 	}
-	t.effects.Requests = append(t.effects.Requests, Request{
-		Check: check, Source: source, Member: check.askedMemberCount, Body: check.request,
-		Timeout: timeout, number: check.latestRequest,
-	})
+	t.addRequest(now, Request{Check: check, Source: source, Member: check.askedMemberCount, Timeout: timeout, number: check.latestRequest})
+}
+
+// addRequest gives request a nonce of its own. With that of the check's start, a late source would prove an old status.
+func (t *Tracker) addRequest(now time.Time, request Request) {
+	check := request.Check
+	check.sentCount++
+	request.Body, request.sentAt = protocol.NewStatusRequest(protocol.HashBytes(protocol.Statement("status nonce", &check.seed, protocol.Uint(check.sentCount)))), now
+	t.effects.Requests = append(t.effects.Requests, request)
 }
 
 func (c *Check) isInProviderTurn() bool { return !c.IsFinished && c.latestSource == SourceProvider }
 
 // ChangeProvider repeats the request of an awaited check once, because the client has moved to another edge or server. That gets no more time.
-func (t *Tracker) ChangeProvider() {
+func (t *Tracker) ChangeProvider(now time.Time) {
 	if check := t.latest; check != nil && check.isAwaited && check.isInProviderTurn() && check.latestRequest == 1 {
-		t.sendRequest(SourceProvider)
+		t.sendRequest(now, SourceProvider)
 	}
 }
 
@@ -217,9 +225,9 @@ func (r retry) getRemainingDelay(now time.Time) time.Duration {
 func (t *Tracker) askNextSource(now time.Time) {
 	switch check := t.latest; {
 	case check.latestSource == SourceValidatorRelay || GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
-		t.sendRequest(SourceValidators)
+		t.sendRequest(now, SourceValidators)
 	case check.askedMemberCount < t.GetMemberCount():
-		t.sendRequest(SourceAggregator)
+		t.sendRequest(now, SourceAggregator)
 		check.askedMemberCount++
 		check.hedgeStart, check.hedgeAge = now, check.memberDelay
 		// Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
@@ -227,7 +235,7 @@ func (t *Tracker) askNextSource(now time.Time) {
 			check.hedgeAge = check.addJitter(check.hedgeAge, min(remaining-check.hedgeAge, t.Ledger.EpochDuration()/2))
 		}
 	default:
-		t.sendRequest(SourceValidatorRelay)
+		t.sendRequest(now, SourceValidatorRelay)
 		check.hedgeStart, check.hedgeAge = now, check.memberDelay
 	}
 }
@@ -241,7 +249,7 @@ func (t *Tracker) Tick(now time.Time) {
 	check.retries = slices.DeleteFunc(check.retries, func(next retry) bool {
 		isDue := next.getRemainingDelay(now) <= 0
 		if isDue {
-			t.effects.Requests = append(t.effects.Requests, next.Request)
+			t.addRequest(now, next.Request)
 		}
 		return isDue
 	})
@@ -262,11 +270,11 @@ func (t *Tracker) FinishRequest(now time.Time, request Request, err error) {
 	}
 	lag := time.Duration(request.lagSlots) * t.Ledger.BlockInterval()
 	// Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
-	if err == nil && request.Source != SourceValidators && GetAge(now, check.resultTime) >= t.Ledger.EpochDuration()-lag {
+	if err == nil && request.Source != SourceValidators && GetAge(now, request.sentAt) >= t.Ledger.EpochDuration()-lag {
 		err = errExpired
 	}
 	if err == nil || request.Source == SourceValidators || !check.isAwaited {
-		check.Err, check.lag = err, lag
+		check.Err, check.lag, check.resultTime = err, lag, request.sentAt
 	}
 	switch {
 	case err == nil || (check.latestSource == SourceValidators && check.pendingCount == 0):

@@ -207,13 +207,12 @@ func TestStatusFromBeforeASleepReleasesNoCall(t *testing.T) {
 	h.now = h.now.Add(epochDuration)
 	check := h.Renew(h.now)
 	h.FinishRequest(h.now, held, nil)
-	for member := range 2 { // Replaced aggregators can have the provider's copy of the status.
-		h.expect("the call waits", !check.IsFinished)
-		h.FinishRequest(h.now, h.expectRequest(SourceAggregator, member), nil)
-	}
-	h.FinishRequest(h.now, h.expectRequest(SourceValidatorRelay, 0), nil)
-	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), nil)
-	h.expect("the validators' status releases the call", check.IsFinished && check.Err == nil)
+	h.expect("the call waits", !check.IsFinished)
+	next := h.expectRequest(SourceAggregator, 0)
+	h.expect("a new nonce, because replaced aggregators can have the provider's copy of the status", next.Body != held.Body)
+	h.FinishRequest(h.now, next, nil)
+	h.expect("the new status releases the call", check.IsFinished && check.Err == nil)
+	h.expect("validity for an epoch", !h.Validity.IsExpired(h.now.Add(epochDuration-1)))
 }
 
 func TestLaggingStatusIsValidUntilItIsAnEpochOld(t *testing.T) {
