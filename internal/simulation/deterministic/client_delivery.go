@@ -24,6 +24,9 @@ type delivery struct {
 	// sequence is that of the latest configuration that the Delivery knows.
 	sequence uint64
 	onFinish func()
+	// schedule is nil once the collection has ended. wakeAt is the time of its timer.
+	schedule          *session.RelaySchedule
+	startedAt, wakeAt time.Duration
 }
 
 func (c *client) newDelivery(started *session.Delivery, onFinish func()) *delivery {
@@ -40,26 +43,12 @@ func (c *client) newDelivery(started *session.Delivery, onFinish func()) *delive
 // deliver calls onFinish for started and for each of its Deferred.
 func (c *client) deliver(started *session.Delivery, onFinish func()) {
 	w, d := c.world, c.newDelivery(started, onFinish)
-	collection[*protocol.RelayedAcknowledgments]{
-		nodeCount: 1, firstCount: 1, timeoutMillis: relayTimeoutMillis, isComplete: hasCount[*protocol.RelayedAcknowledgments](1),
-		ask: func(_ int, receive func(*protocol.RelayedAcknowledgments)) {
-			inForce := c.status.FindConfiguration(c.status.Epoch)
-			target, group := drawElement(w.random, w.endpoints...), inForce.AggregatorGroups[inForce.SelectGroup(d.Attestation.Client)]
-			if !w.drawChance(w.plan.clientLossRate) {
-				callAndHold(w, c.process, target.getProcess(), func(respond func(*protocol.RelayedAcknowledgments)) { target.relay(group, d.recorded, respond) }, receive)
-			}
-		},
-	}.run(w, c.process, func(answers []*protocol.RelayedAcknowledgments) {
-		for _, relayed := range answers {
-			d.ReceiveRelayed(relayed)
-		}
-		if d.IsCovered {
-			w.countEvent("relayed attestation")
-			d.finishCollection()
-		} else {
-			d.collectFromGroup()
-		}
+	d.startedAt, d.schedule = w.getNow(), d.NewRelaySchedule(session.RelayConfig{
+		Ledger: &w.genesis.Ledger, Group: c.status.GetCosigners().Group, Jitter: w.random.Float64(), Timeout: session.Never,
+		ProviderTimeout: relayTimeoutMillis * time.Millisecond, DirectTimeout: quorumTimeoutMillis * time.Millisecond,
+		IsMemberConnected: func() bool { return c.statusChecks.hasAskedAggregator },
 	})
+	d.advanceSchedule()
 }
 
 func (d *delivery) updateLog() {
@@ -103,6 +92,7 @@ func (d *delivery) updateCurrentEpoch(acknowledgments []session.Acknowledgment, 
 func (d *delivery) receiveAcknowledgments(acknowledgments []session.Acknowledgment) {
 	c := d.client
 	switch {
+	case d.schedule == nil: // A relay has answered meanwhile.
 	case c.status.GetSequence() > d.sequence:
 		d.updateLog()
 		d.collectFromGroup()
@@ -115,6 +105,10 @@ func (d *delivery) receiveAcknowledgments(acknowledgments []session.Acknowledgme
 
 func (d *delivery) finishCollection() {
 	c := d.client
+	if d.schedule != nil {
+		d.ReceiveRelaySchedule(d.schedule)
+		d.schedule = nil
+	}
 	for _, deferred := range d.Deferred {
 		if d.IsCovered {
 			c.deliver(deferred, d.onFinish)
