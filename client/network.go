@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -46,6 +47,7 @@ type Network struct {
 	refresh          sharedFetch[*ledgerState]
 	finalStateSample sharedFetch[*contract.State]
 	status           *statusChecker
+	memberDials      memberDials
 
 	nodesMutex sync.Mutex
 	nodes      map[nodeKey]*routing.Node
@@ -195,9 +197,13 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 	}
 	if n.nodes[key] == nil {
 		target := key.Override(n.options.EndpointOverrides)
+		var onDial func(time.Time, transport.DialStage)
+		if key.kind == kindAuditor && !slices.Contains(n.genesis.Validators, key.Endpoint) {
+			onDial = n.recordMemberDial
+		}
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,
-			HasDialBudget: key.kind != kindAuditor, Dial: n.options.Dial, SessionCache: n.getTicketCache(target),
+			HasDialBudget: key.kind != kindAuditor, Dial: n.options.Dial, OnDial: onDial, SessionCache: n.getTicketCache(target),
 		})
 		if err != nil {
 			return nil, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
 )
@@ -25,9 +26,10 @@ type relayedCall[T any] struct {
 }
 
 type relayOutcome[T any] struct {
-	relay           int
-	result          T
-	isValid, isBusy bool
+	relay   int
+	result  T
+	isValid bool
+	failure session.RelayFailure
 }
 
 // newRelayConfig gives the provider timeout besides the round trips.
@@ -38,6 +40,7 @@ func (l *auditedLog) newRelayConfig(ctx context.Context, timeout, directTimeout 
 	return session.RelayConfig{
 		Ledger: &l.network.genesis.Ledger, Group: l.status.Load().GetCosigners().Group, Jitter: rand.Float64(),
 		ProviderTimeout: timeout, DirectTimeout: directTimeout, Timeout: limitTimeout(ctx, session.Never, 1), IsMemberConnected: l.hasMemberConnection,
+		AreMembersOverloaded: func() bool { return l.network.getMemberLoad() == status.MembersOverloaded },
 	}
 }
 
@@ -80,7 +83,7 @@ func (c relayedCall[T]) run(ctx context.Context) (result T, err error) {
 				}
 				return outcome.result, nil
 			}
-			c.schedule.RecordFailure(time.Since(startTime), outcome.relay, outcome.isBusy)
+			c.schedule.RecordFailure(time.Since(startTime), outcome.relay, outcome.failure)
 		}
 	}
 }
@@ -102,6 +105,10 @@ func (c relayedCall[T]) askRelay(ctx context.Context, relay int, listMembers fun
 	} else if relay != session.RelayProvider && ctx.Err() != nil {
 		node.MarkSlow() // Another step has ended first.
 	}
-	outcome.isBusy = isRelayBusy(err)
+	if isRelayBusy(err) {
+		outcome.failure = session.RelayBusy
+	} else if transport.IsUnreachable(err) {
+		outcome.failure = session.RelayUnreachable
+	}
 	return outcome
 }

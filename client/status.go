@@ -50,6 +50,7 @@ func newStatusChecker(n *Network) *statusChecker {
 			return len(group) - group.Quorum() + 1
 		},
 		IsMemberConnected: func() bool { return n.current.Load().hasMemberConnection() },
+		GetMemberLoad:     n.getMemberLoad,
 	}
 	s.validity.Store(new(status.Validity))
 	s.affinity.Store(&routing.Affinity{Seed: rand.Uint32()})

@@ -14,6 +14,9 @@ import (
 // maxCompactViews is the number of views with which an attestation is under 400 bytes.
 const maxCompactViews = 2
 
+// maxProtectedDeliveries leave the ledger to a third, about an epoch after the first, however long the members feign an overload.
+const maxProtectedDeliveries = 2
+
 // Acknowledgment is one aggregator's verified promise to bundle an attestation.
 type Acknowledgment struct {
 	Aggregator protocol.PublicKey `json:"aggregator"`
@@ -49,6 +52,8 @@ type Attestation struct {
 	areReceiptsReported bool
 	// isConfirmed says that this Core has seen every view confirmed, so the audit covers them without the attestation.
 	isConfirmed bool
+	// protectedDeliveryCount is how many further deliveries have isProtected.
+	protectedDeliveryCount int
 	// isLinking says that the first delivery waits for a LinkQuery.
 	isLinking bool
 	// isSent says that this Core has started a delivery.
@@ -123,11 +128,15 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 		return nil
 	}
 	slices.SortFunc(views, compareSizes)
+	protectedDeliveryCount := 0
+	if c.isProtected() {
+		protectedDeliveryCount = maxProtectedDeliveries
+	}
 	sealed := c.addAttestations(Attestation{
 		Attestation:         protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
 		areReceiptsReported: len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
-		isConfirmed:         c.findUnconfirmedTime() == Never && s.Violation == "",
-		FirstOperation:      s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
+		isConfirmed:         c.findUnconfirmedTime() == Never && len(c.confirmation.views) == 0 && s.Violation == "", protectedDeliveryCount: protectedDeliveryCount,
+		FirstOperation: s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
 	}, views)
 	s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
 	s.UnlinkedViews, s.ReceiptCount, s.Unattested, c.isStateChanged = nil, 0, false, true
@@ -277,10 +286,12 @@ func (c *Core) deferMatchedDeliveries(deliveries []*Delivery) (immediate []*Deli
 func (c *Core) startDelivery(attestation *Attestation) *Delivery {
 	attestation.isLinking, attestation.isSent = false, true
 	attestation.deliveryCount++
+	attestation.protectedDeliveryCount--
 	isLogRunning := attestation.Log == c.log.ID && !c.log.Retired
 	return &Delivery{
 		Attestation: attestation, IsPosted: attestation.Posted, WasCovered: attestation.isCovered, config: &c.config,
 		isLogRunning: isLogRunning, isDeferrable: isLogRunning && (attestation.isConfirmed || attestation.isMatched),
+		isProtected: attestation.protectedDeliveryCount >= 0,
 	}
 }
 

@@ -56,8 +56,10 @@ type Delivery struct {
 	isLogRunning bool
 	// isDeferrable says that besides, an honest member has every view in its log, as a confirmation or an earlier delivery has shown.
 	isDeferrable bool
-	// hasBusyRelay is RelaySchedule.HasBusyRelay.
-	hasBusyRelay bool
+	// isProtected says that no unconfirmed result has reached the application, and that this is one of the first maxProtectedDeliveries.
+	isProtected bool
+	// hasBusyRelay and hasOverload are those of the RelaySchedule.
+	hasBusyRelay, hasOverload bool
 	// isScheduled is false if the application has requested the delivery.
 	isScheduled bool
 	// precedesNew says that the same request delivers a later attestation for the first time.
@@ -192,12 +194,12 @@ func (d *Delivery) ReceiveAcknowledgments(acknowledgments []Acknowledgment) (has
 
 // InheritFailure takes the result of the steps 1 and 2 of probe, which has d in Deferred and has found no quorum.
 func (d *Delivery) InheritFailure(probe *Delivery) {
-	d.IsMatched, d.hasUnmatchedView, d.hasBusyRelay = probe.IsMatched, probe.hasUnmatchedView, probe.hasBusyRelay
+	d.IsMatched, d.hasUnmatchedView, d.hasBusyRelay, d.hasOverload = probe.IsMatched, probe.hasUnmatchedView, probe.hasBusyRelay, probe.hasOverload
 }
 
 // ReceiveRelaySchedule takes the schedule of steps 1 and 2, which have found no quorum.
 func (d *Delivery) ReceiveRelaySchedule(schedule *RelaySchedule) {
-	d.hasBusyRelay = schedule.HasBusyRelay
+	d.hasBusyRelay, d.hasOverload = schedule.HasBusyRelay, schedule.HasOverload
 }
 
 func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Acknowledgment) bool) int {
@@ -213,8 +215,10 @@ func countAggregatorsExcept(acknowledgments []Acknowledgment, isExcluded func(Ac
 // SkipsLedger reports whether the delivery leaves the ledger to a later one. In an outage of the aggregators, every
 // session's retries would otherwise saturate the validators and fill the direct lane, which victims need (journal/datagrams.md).
 // A busy relay shows such an outage to a closing session too. A provider that feigns one withholds no view from the audit.
+// Overloaded members leave every session with an unconfirmed view, so they also postpone the post of a protected one.
 func (d *Delivery) SkipsLedger() bool {
-	return (d.IsMatched && d.isScheduled) || (d.IsRedundant() && d.hasBusyRelay && d.isLogRunning)
+	isOutageShared := (d.IsRedundant() && (d.hasBusyRelay || d.hasOverload)) || (d.isProtected && d.hasOverload)
+	return (d.IsMatched && d.isScheduled) || (isOutageShared && d.isLogRunning)
 }
 
 // IsRedundant reports whether the ledger would give the audit no new view. The driver then posts to one validator only.

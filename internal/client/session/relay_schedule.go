@@ -19,16 +19,29 @@ const (
 	busyProviderSteps, busyProviderJitterSteps = 8, 8
 	// The first f members then share memberSteps, which include the wait for a handshake.
 	memberSteps, memberJitterSteps = 8, 4
-	// maxRetrySteps bounds the delay after a busy answer, which starts at half a step and doubles.
-	maxRetrySteps = 2
+	// The delay after a busy answer starts at one step and doubles up to maxRetrySteps. While the members are overloaded it is overloadRetrySteps.
+	maxRetrySteps, overloadRetrySteps = 4, 8
 )
 
-// ErrRelaysSilent ends a request that f+1 members have left unanswered.
+// ErrRelaysSilent ends a request that f+1 members have left unanswered, or that can wait for the end of their overload.
 var ErrRelaysSilent = fmt.Errorf("%w: no aggregator answers: %w", clienterror.ErrUnavailable, context.DeadlineExceeded)
 
 // RelayProvider is the relay of the edge or server to which the client is connected.
 // Relay n is that of the nth member of group 0, in the order of the client's reports and status checks.
 const RelayProvider = 0
+
+// RelayFailure is how a request to a relay has ended without a result.
+type RelayFailure uint8
+
+// The failures.
+const (
+	// RelayInvalid is an answer that does not suffice, or a permanent refusal.
+	RelayInvalid RelayFailure = iota
+	// RelayBusy is status 429 or 503, or a connection that the relay has closed.
+	RelayBusy
+	// RelayUnreachable had no connection.
+	RelayUnreachable
+)
 
 // RelayConfig holds the parameters of a RelaySchedule.
 type RelayConfig struct {
@@ -45,6 +58,8 @@ type RelayConfig struct {
 	Timeout time.Duration
 	// IsMemberConnected reports whether the first member needs no further dial.
 	IsMemberConnected func() bool
+	// AreMembersOverloaded reports whether the session's latest dial to a member was slow or dropped, although they accept connections.
+	AreMembersOverloaded func() bool
 }
 
 // RelaySchedule decides when one attestation or boundary query goes to the provider's relay, to a member's relay, and to the members
@@ -53,10 +68,13 @@ type RelayConfig struct {
 //
 // The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
 // would lengthen, so the next member's relay follows it. f+1 include an honest one, and no quorum is left without them.
+// While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none.
 type RelaySchedule struct {
 	RelayConfig
 	// HasBusyRelay says that a relay has been overloaded or has lacked a quorum, which all sessions then experience.
 	HasBusyRelay bool
+	// HasOverload says that the request has ended with ErrRelaysSilent while the members were overloaded.
+	HasOverload bool
 
 	step time.Duration
 	// isDeferrable says that no verdict waits for the request.
@@ -116,6 +134,7 @@ func (s *RelaySchedule) Advance(now time.Duration) (relays []int, startsDirect b
 		s.hasStartedDirect, s.endAt = true, Never
 	}
 	if now >= s.endAt {
+		s.HasOverload = s.AreMembersOverloaded()
 		return nil, false, ErrRelaysSilent
 	}
 	if now >= s.memberAt {
@@ -131,6 +150,10 @@ func (s *RelaySchedule) Advance(now time.Duration) (relays []int, startsDirect b
 
 func (s *RelaySchedule) addMember(now time.Duration) {
 	if len(s.relays) == 1 {
+		if s.isDeferrable && s.AreMembersOverloaded() {
+			s.memberAt, s.endAt = Never, s.dialAt
+			return
+		}
 		if now < s.dialAt && !s.IsMemberConnected() {
 			s.memberAt = s.dialAt
 			return
@@ -159,20 +182,22 @@ func (s *RelaySchedule) GetWakeTime() time.Duration {
 	return earliest
 }
 
-// RecordFailure ends a request to relay. isBusy says that the relay is reachable, and has refused with status 429 or 503.
-func (s *RelaySchedule) RecordFailure(now time.Duration, relay int, isBusy bool) {
-	failed := &s.relays[relay]
-	if isBusy {
-		failed.retryDelay = min(max(2*failed.retryDelay, s.step/2), maxRetrySteps*s.step)
+// RecordFailure ends a request to relay.
+func (s *RelaySchedule) RecordFailure(now time.Duration, relay int, failure RelayFailure) {
+	failed, isOverloaded := &s.relays[relay], s.AreMembersOverloaded()
+	if failure == RelayBusy {
+		if failed.retryDelay = min(max(2*failed.retryDelay, s.step), maxRetrySteps*s.step); isOverloaded {
+			failed.retryDelay = overloadRetrySteps * s.step
+		}
 		failed.dueAt, s.HasBusyRelay = now+s.addJitter(failed.retryDelay, failed.retryDelay), true
 	}
 	switch {
-	case relay != RelayProvider:
-		if s.hasMemberAnswer, s.memberAt = true, Never; !isBusy {
+	case relay != RelayProvider && (failure == RelayInvalid || !isOverloaded):
+		if s.hasMemberAnswer, s.memberAt = true, Never; failure != RelayBusy {
 			s.turnsEndAt = now
 		}
 	case len(s.relays) == 1:
-		if s.memberAt, s.dialAt = now, 0; isBusy && s.isDeferrable {
+		if s.memberAt, s.dialAt, s.endAt = now, 0, Never; failure == RelayBusy && s.isDeferrable {
 			s.deferDial(failed.dueAt)
 		}
 	}

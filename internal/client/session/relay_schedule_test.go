@@ -11,7 +11,7 @@ import (
 )
 
 // traceRelaySchedule returns the time of the first request to each relay, and of the schedule's last step.
-// Each relay is "busy" or "failed" at once, or "silent".
+// Each relay is "busy", "failed" or "unreachable" at once, or "silent".
 func traceRelaySchedule(schedule *session.RelaySchedule, behaviors ...string) string {
 	var steps []string
 	for now, askedCount := time.Duration(0), 0; ; now = max(now, schedule.GetWakeTime()) {
@@ -27,8 +27,9 @@ func traceRelaySchedule(schedule *session.RelaySchedule, behaviors ...string) st
 					steps = append(steps, fmt.Sprint("member ", now))
 				}
 			}
-			if behaviors[relay] != "silent" {
-				schedule.RecordFailure(now, relay, behaviors[relay] == "busy")
+			failures := map[string]session.RelayFailure{"busy": session.RelayBusy, "failed": session.RelayInvalid, "unreachable": session.RelayUnreachable}
+			if failure, found := failures[behaviors[relay]]; found {
+				schedule.RecordFailure(now, relay, failure)
 			}
 		}
 	}
@@ -53,6 +54,11 @@ func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
 		{true, false, 4, 0, session.Never, "failed failed", "member 0s, direct 0s"},
 		{true, false, 4, 0, session.Never, "silent silent silent", "member 2s, member 6s, end 11s"},
 		{true, false, 4, 1, 3 * time.Second, "busy busy", "member 1s, direct 1.5s"},
+		{false, false, 4, 0, session.Never, "busy unreachable", "member 0s, direct 0s"},
+		{false, true, 4, 0, session.Never, "busy busy unreachable overloaded", "member 0s, member 3.5s, end 8.5s"},
+		{false, true, 4, 0, session.Never, "busy failed overloaded", "member 0s, direct 0s"},
+		{true, true, 4, 0, session.Never, "busy overloaded", "end 4s"},
+		{true, true, 4, 0, session.Never, "failed overloaded", "end 0s"},
 	} {
 		h := newHarness(t, manualConfig)
 		if h.readConfirmed(); !test.isConfirmed {
@@ -61,6 +67,7 @@ func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
 		schedule := h.sealSession()[0].NewRelaySchedule(session.RelayConfig{
 			Ledger: &protocol.LedgerParameters{BlockIntervalMillis: 500, WindowBlocks: 16}, Group: make(protocol.AggregatorGroup, test.groupSize), Jitter: test.jitter,
 			ProviderTimeout: session.RelayTimeout, DirectTimeout: 5 * time.Second, Timeout: test.timeout, IsMemberConnected: func() bool { return test.isConnected },
+			AreMembersOverloaded: func() bool { return strings.HasSuffix(test.behaviors, "overloaded") },
 		})
 		if actual := traceRelaySchedule(schedule, strings.Fields(test.behaviors)...); actual != test.expected {
 			t.Errorf("the steps of %+v are %q", test, actual)
@@ -83,5 +90,36 @@ func TestBusyRelayKeepsOnlyARedundantAttestationFromTheLedger(t *testing.T) {
 			h.restartCore()
 			expectEqual(t, "IsRedundant after a restart", h.StartDeliveries()[0].IsRedundant(), isConfirmed)
 		}
+	}
+}
+
+func TestOverloadPostponesThePostOnlyOfAProtectedSession(t *testing.T) {
+	for policy, expected := range map[session.Policy][3]bool{session.PolicyRequire: {true, true, false}, session.PolicyBackground: {}} {
+		h := newHarness(t, manualConfig)
+		h.readConfirmed()
+		h.readKey(policy, "key")
+		var actual [3]bool
+		for index := range actual {
+			delivery := h.sealSession()[0]
+			delivery.ReceiveRelaySchedule(&session.RelaySchedule{HasBusyRelay: true, HasOverload: true})
+			actual[index] = delivery.SkipsPost()
+			h.FinishDelivery(h.now, delivery)
+		}
+		expectEqual(t, fmt.Sprint("SkipsPost of three deliveries under ", policy), actual, expected)
+	}
+}
+
+func TestProtectedSessionAsksForTheBoundaryOnlyAfterItsReport(t *testing.T) {
+	for policy, expected := range map[session.Policy]bool{session.PolicyRequire: false, session.PolicyBackground: true} {
+		h := newHarness(t, session.Config{})
+		h.readConfirmed()
+		h.readKey(policy, "key")
+		for range 20 {
+			h.advanceClock(100 * time.Millisecond)
+		}
+		expectEqual(t, fmt.Sprint("a query during the report under ", policy), h.collectRequests().BoundaryQuery != nil, expected)
+		h.answerReport(protocol.ViewUnknown, protocol.ViewUnknown, protocol.ViewUnknown)
+		h.advanceClock(time.Millisecond)
+		expectEqual(t, "a query after the report", h.collectRequests().BoundaryQuery != nil, true)
 	}
 }

@@ -120,15 +120,24 @@ func (c *Core) getScheduleTime() time.Duration {
 }
 
 // findUnconfirmedTime returns a lower bound of the time of the session's first unconfirmed view, or Never if it has none.
+// A view of a protected session under PolicyRequire counts only after its report. A withholding leaves every session with one, and a confirmation usually ends it.
 func (c *Core) findUnconfirmedTime() time.Duration {
 	if c.confirmation.firstUnconfirmable != noOperation || len(c.state.UnlinkedViews) > 0 || c.state.RejectedCount > 0 {
 		return c.schedule.startedAt
 	}
-	earliest := Never
+	earliest, isProtected := Never, len(c.confirmation.views) > 0 && c.isProtected()
 	for _, view := range c.confirmation.views {
-		earliest = min(earliest, view.receivedAt)
+		if isReporting := view.step <= stepProvider || view.hasOpenReport(); !view.isRequired || !isReporting || !isProtected {
+			earliest = min(earliest, view.receivedAt)
+		}
 	}
 	return max(earliest, c.schedule.startedAt)
+}
+
+// isProtected reports whether every result that has reached the application is confirmed, and no response was rejected.
+func (c *Core) isProtected() bool {
+	_, _, next := c.GetOperationRange()
+	return c.GetConfirmedOperation()+1 >= next && c.state.RejectedCount == 0
 }
 
 // canChangeVerdict is false if the audit covers the operations before boundaryAt without an attestation, or if the log is known to be invalid.

@@ -23,8 +23,10 @@ const (
 	// Otherwise the f+1 aggregators share membersDelay, so that a first dial can wait behind those of all other sessions.
 	// A validator's relay has as long as one of them.
 	membersDelay, membersJitter = 5500 * time.Millisecond, 1500 * time.Millisecond
-	// A busy relay is asked again after one to two retry delays. Those of an urgent check start at minRetryDelay and double.
-	minRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second
+	// A busy relay is asked again after one to two retry delays. Those double up to maxRetryDelay, from minRetryDelay in an urgent check.
+	minRetryDelay, backgroundRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second, 2 * time.Second
+	// With MembersOverloaded, each retry has overloadRetryDelay, and each turn after the provider's one to two overloadTurnDivisor-ths of an epoch.
+	overloadRetryDelay, overloadTurnDivisor = 6 * time.Second, 4
 	// validatorTimeout does not include the round trips.
 	validatorTimeout = 2 * time.Second
 	// relayTimeout bounds the age of a status that a relay has held back.
@@ -46,6 +48,9 @@ var ErrNotSigned = errors.New("too few validators signed the log's status for th
 
 // ErrRefused says that the validators run, but are too overloaded to prove the status. Anyone can cause that, so it is no outage of the ledger.
 var ErrRefused = errors.New("the validators are overloaded")
+
+// errDeferred ends a check that the provider has failed, if the status is still valid and the members are overloaded. It does not count either.
+var errDeferred = fmt.Errorf("the provider relays no status, and the aggregators are slow: %w", ErrRefused)
 
 var errExpired = errors.New("the relayed status is over an epoch old")
 
@@ -206,6 +211,9 @@ func (t *Tracker) awaitCheck(now time.Time, check *Check, providerDelay time.Dur
 // scheduleTick sets the time of the next turn or retry.
 func (t *Tracker) scheduleTick(now time.Time) {
 	check, remaining := t.latest, []time.Duration{}
+	if check.IsFinished {
+		return
+	}
 	if check.latestSource != SourceValidators {
 		remaining = append(remaining, check.hedgeAge-GetAge(now, check.hedgeStart))
 	}
@@ -223,7 +231,21 @@ func (r retry) getRemainingDelay(now time.Time) time.Duration {
 
 // askNextSource skips the relays for an epoch after an aggregator has reported an outage of the ledger, in which checks are frequent.
 func (t *Tracker) askNextSource(now time.Time) {
-	switch check := t.latest; {
+	check := t.latest
+	if check.isInProviderTurn() {
+		switch load := t.GetMemberLoad(); {
+		case load == MembersOverloaded && !t.Validity.IsExpired(now):
+			check.Err, check.retries = errDeferred, nil
+			t.finishCheck(now, check)
+			return
+		case load == MembersOverloaded:
+			turn := t.Ledger.EpochDuration() / overloadTurnDivisor
+			check.memberDelay = check.addJitter(turn, turn)
+		case load == MembersSilent && t.Validity.IsExpired(now):
+			check.memberDelay = hedgeDelay
+		}
+	}
+	switch {
 	case check.latestSource == SourceValidatorRelay || GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
 		t.sendRequest(now, SourceValidators)
 	case check.askedMemberCount < t.GetMemberCount():
@@ -301,15 +323,29 @@ func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keep
 		t.outageReportedAt = now
 		return false
 	}
-	mayRestart := errors.Is(err, ErrUnreachable) && request.Source == SourceProvider && !check.isUrgent && !t.Validity.IsExpired(now)
-	if !isNotSigned && !mayRestart && !errors.Is(err, ErrBusy) {
+	isProvider, isOverloaded := request.Source == SourceProvider, t.GetMemberLoad() == MembersOverloaded
+	// The provider may be restarting, and an overloaded member drops packets.
+	mayReturn := errors.Is(err, ErrUnreachable) && ((isProvider && !check.isUrgent && !t.Validity.IsExpired(now)) || (!isProvider && isOverloaded))
+	if !isNotSigned && !mayReturn && !errors.Is(err, ErrBusy) {
 		return false
 	}
-	if request.retryDelay = min(max(2*request.retryDelay, minRetryDelay), maxRetryDelay); !check.isUrgent {
-		request.retryDelay = maxRetryDelay
+	if request.retryDelay = min(max(2*request.retryDelay, minRetryDelay), maxRetryDelay); isOverloaded {
+		request.retryDelay = overloadRetryDelay
+	} else if !check.isUrgent {
+		request.retryDelay = max(request.retryDelay, backgroundRetryDelay)
 	}
 	check.retries = append(check.retries, retry{request, now})
-	return request.Source != SourceProvider || !t.IsMemberConnected()
+	return !isProvider || (!t.IsMemberConnected() && !isOverloaded)
+}
+
+// hastenProviderRetry follows a response, which may show that the provider relays again.
+func (t *Tracker) hastenProviderRetry(now time.Time, check *Check) {
+	for index := range check.retries {
+		if next := &check.retries[index]; next.Source == SourceProvider && next.retryDelay > maxRetryDelay && !check.IsFinished {
+			next.retryDelay = backgroundRetryDelay
+			t.scheduleTick(now)
+		}
+	}
 }
 
 func (t *Tracker) finishCheck(now time.Time, check *Check) {

@@ -89,3 +89,47 @@ func TestOutageOfAllNodesBacksOffTheDials(t *testing.T) {
 		h.expect("a backoff of half an epoch or more", later-times[SourceValidators][index] >= epochDuration/2)
 	}
 }
+
+func TestOverloadedAggregatorsGetNoCheckWhileTheStatusIsValid(t *testing.T) {
+	for _, err := range []error{ErrBusy, errRefused, nil} {
+		h := newSessionHarness(t)
+		h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
+		startAndRenew := func(now time.Time) *Check { h.Renew(now); return h.Start(now) }
+		times := h.runOutage(epochDuration-2*time.Second, startAndRenew, func(Source) error { return err })
+		h.expect("only the provider is asked, every 10 s", len(times) == 1 && len(times[SourceProvider]) == 3)
+		h.expect("no deferred check counts", h.Validity.IsExpired(h.now))
+		times = h.runOutage(7*time.Second, startAndRenew, func(source Source) error {
+			return map[Source]error{SourceProvider: err, SourceAggregator: ErrUnreachable}[source]
+		})
+		h.expect("an expired status costs one dial and one retry", h.latest.askedMemberCount == 1 && len(times[SourceAggregator]) <= 2)
+		times = h.runOutage(epochDuration, startAndRenew, func(Source) error { return nil })
+		h.expect("a feigned overload does not keep the client from the validators", len(times[SourceValidatorRelay]) > 0)
+	}
+}
+
+func TestDialMonitorTellsAnOverloadFromAnOutageAndFromOneSlowMember(t *testing.T) {
+	h, m := newHarness(t), DialMonitor{}
+	expectLoad := func(description string, delay time.Duration, expected MemberLoad) {
+		t.Helper()
+		h.now = h.now.Add(delay)
+		h.expect(description, m.GetLoad(h.now, 0) == expected)
+	}
+	first := h.now
+	m.StartDial(first)
+	expectLoad("a new dial is normal", time.Second, MembersNormal)
+	expectLoad("silence without a connection", time.Second, MembersSilent)
+	m.RecordAcceptance(h.now)
+	expectLoad("an overload during a slow handshake", 0, MembersOverloaded)
+	m.StartDial(h.now)
+	m.FinishDial(h.now, h.now, 0, true, false)
+	m.FinishDial(h.now, first, 0, false, true)
+	expectLoad("a later fast dial ends it", time.Second, MembersNormal)
+	m.StartDial(h.now)
+	m.FinishDial(h.now, h.now, 0, false, false)
+	expectLoad("a refused dial changes nothing", 2*time.Second, MembersNormal)
+	m.StartDial(h.now)
+	m.RecordAcceptance(h.now)
+	m.FinishDial(h.now, h.now, 0, false, true)
+	expectLoad("an overload after a dropped handshake", loadLifetime-1, MembersOverloaded)
+	expectLoad("it expires", 1, MembersNormal)
+}

@@ -14,6 +14,8 @@ import (
 const (
 	// A check's result is reused for reuseBlocks.
 	reuseBlocks = 2
+	// A deferred check is not repeated within this fraction of an epoch, unless the status expires.
+	deferralDivisor = 3
 	// A client in use repeats the check after these fractions of an epoch, so that no call waits for it.
 	renewalDivisor, failedRenewalDivisor = 2, 8
 	// FailureCheckDivisor limits the checks that the provider's failures cause to one in this fraction of an epoch, after failureCheckBurst at once.
@@ -31,6 +33,8 @@ type Config struct {
 	GetMemberCount func() int
 	// IsMemberConnected reports whether the first aggregator needs no further dial.
 	IsMemberConnected func() bool
+	// GetMemberLoad returns that of the session's DialMonitor.
+	GetMemberLoad func() MemberLoad
 }
 
 // Validity says until when a client may count aggregators' signatures. Replaced aggregators may all be faulty, and only
@@ -109,6 +113,7 @@ func (t *Tracker) Renew(now time.Time) *Check {
 	}
 	check := t.findOrStartCheck(now)
 	t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
+	t.hastenProviderRetry(now, check)
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)
 	}
@@ -131,7 +136,7 @@ func (t *Tracker) StartAfterFailure(now time.Time) *Check {
 	case GetAge(now, t.backoffStart) < t.backoff: // In an outage of all nodes, the dials of every session would await their return.
 		return check
 	case t.Validity.IsExpired(now):
-		if !check.isUrgent {
+		if !check.isUrgent && check.isInProviderTurn() {
 			check.memberDelay = hedgeDelay
 		}
 		return t.awaitCheck(now, check, backgroundHedgeDelay)
@@ -148,10 +153,19 @@ func (t *Tracker) DiscardResult() {
 }
 
 func (t *Tracker) findReusable(now time.Time) *Check {
-	if check := t.latest; check != nil && (!check.IsFinished || GetAge(now, check.resultTime) < reuseBlocks*t.Ledger.BlockInterval()) {
+	check, maxAge := t.latest, reuseBlocks*t.Ledger.BlockInterval()
+	if check == nil || !check.IsFinished {
 		return check
 	}
-	return nil
+	if errors.Is(check.Err, errDeferred) {
+		if maxAge = t.Ledger.EpochDuration() / deferralDivisor; t.Validity.IsExpired(now) {
+			return nil
+		}
+	}
+	if GetAge(now, check.resultTime) >= maxAge {
+		return nil
+	}
+	return check
 }
 
 func (t *Tracker) updateValidity(now time.Time, check *Check) {

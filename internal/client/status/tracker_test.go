@@ -25,7 +25,7 @@ func newHarness(t *testing.T) *harness {
 	h.Config = Config{
 		Ledger: &protocol.LedgerParameters{BlockIntervalMillis: 500, EpochBlocks: 60}, GenerateHash: protocol.GenerateHash,
 		GetRoundTrip: func() time.Duration { return 0 }, GetMemberCount: func() int { return 2 },
-		IsMemberConnected: func() bool { return true },
+		IsMemberConnected: func() bool { return true }, GetMemberLoad: func() MemberLoad { return MembersNormal },
 	}
 	return h
 }

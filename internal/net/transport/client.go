@@ -52,6 +52,8 @@ type ClientOptions struct {
 	SessionCache tls.ClientSessionCache
 	// Dial opens each connection (default [DialTCP]).
 	Dial DialFunc
+	// OnDial, if set, gets each stage of the dial that began at start. It must not block or call the client.
+	OnDial func(start time.Time, stage DialStage)
 }
 
 // roundTripper is a pool of connections to one server.

@@ -46,6 +46,7 @@ type target struct {
 	tlsConfig  *tls.Config // nil for plaintext
 	proxy      *url.URL    // nil for a direct connection
 	dialSocket DialFunc
+	onDial     func(time.Time, DialStage) // may be nil
 }
 
 func parseEndpoint(endpoint protocol.Endpoint, options ClientOptions) (target, error) {
@@ -54,7 +55,7 @@ func parseEndpoint(endpoint protocol.Endpoint, options ClientOptions) (target, e
 		return target{}, fmt.Errorf("endpoint URL %q: expected https://HOST[:PORT] or http://LOOPBACK[:PORT]", endpoint.URL)
 	}
 	result := target{address: getAddress(parsed), hostHeader: parsed.Host, pathPrefix: strings.TrimSuffix(parsed.EscapedPath(), "/"), dialSocket: options.Dial}
-	if result.dialSocket == nil {
+	if result.onDial = options.OnDial; result.dialSocket == nil {
 		result.dialSocket = DialTCP
 	}
 	if parsed.Scheme == "http" {
@@ -132,6 +133,9 @@ func checkPin(state tls.ConnectionState, pinnedKey protocol.PublicKey) error {
 // dial returns the connection to use and the socket beneath it. Closing the
 // socket never blocks, whereas closing a TLS connection writes an alert.
 func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (conn, socket net.Conn, err error) {
+	start := time.Now()
+	t.reportDial(start, DialStarted)
+	defer func(ctx context.Context) { t.reportDial(start, getFinalDialStage(ctx, err)) }(ctx)
 	if t.proxy != nil {
 		socket, err = t.dialTunnel(ctx)
 	} else {
@@ -140,7 +144,7 @@ func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (c
 	if err != nil {
 		return nil, nil, unreachableError{err}
 	}
-	if t.tlsConfig == nil {
+	if t.reportDial(start, DialAccepted); t.tlsConfig == nil {
 		return socket, socket, nil
 	}
 	if len(t.tlsConfig.Certificates) > 0 { // Only a node has one.

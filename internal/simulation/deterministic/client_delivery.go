@@ -46,7 +46,7 @@ func (c *client) deliver(started *session.Delivery, onFinish func()) {
 	d.startedAt, d.schedule = w.getNow(), d.NewRelaySchedule(session.RelayConfig{
 		Ledger: &w.genesis.Ledger, Group: c.status.GetCosigners().Group, Jitter: w.random.Float64(), Timeout: session.Never,
 		ProviderTimeout: relayTimeoutMillis * time.Millisecond, DirectTimeout: quorumTimeoutMillis * time.Millisecond,
-		IsMemberConnected: func() bool { return c.statusChecks.hasAskedAggregator },
+		IsMemberConnected: func() bool { return c.statusChecks.hasAskedAggregator }, AreMembersOverloaded: func() bool { return false },
 	})
 	d.advanceSchedule()
 }

@@ -83,6 +83,10 @@ func (d *delivery) receiveRelayed(relay int, relayed *protocol.RelayedAcknowledg
 		d.finishCollection()
 		return
 	}
-	d.schedule.RecordFailure(w.getNow()-d.startedAt, relay, relayed == nil)
+	failure := session.RelayInvalid
+	if relayed == nil {
+		failure = session.RelayBusy
+	}
+	d.schedule.RecordFailure(w.getNow()-d.startedAt, relay, failure)
 	d.advanceSchedule()
 }
