@@ -149,7 +149,9 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		askMembers: func(ctx context.Context) (*session.Delivery, error) { return d.Delivery, d.collectDirectly(ctx) },
 	}.run(ctx)
 	if err != nil {
-		d.ReceiveRelaySchedule(schedule)
+		if d.ReceiveRelaySchedule(schedule); errors.Is(err, session.ErrRelaysSilent) {
+			d.log.network.status.startAfterFailure() // The members may have been replaced.
+		}
 		return err
 	}
 	*d.Delivery = *covered

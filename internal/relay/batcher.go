@@ -14,9 +14,8 @@ const (
 	slowBatchDuration = hedgeDelay - 50*time.Millisecond
 	minPendingLimit   = 512
 	// Only batches that fail lower the limit further, to minFailedLimit. Clients repeat those requests, which would keep slow aggregators
-	// from ever finishing a batch in time. Below minPendingLimit, batches of under fastBatchDuration double the limit.
-	minFailedLimit    = 32
-	fastBatchDuration = slowBatchDuration / 3
+	// from ever finishing a batch in time. Below minPendingLimit, every other batch raises the limit, because others' load may make it slow.
+	minFailedLimit = 32
 	// The limit returns to its maximum after limitLifetime without a slow batch.
 	limitLifetime = 5 * time.Second
 )
@@ -71,10 +70,12 @@ func (b *batcher[Request]) finishBatch(requestCount int, startTime time.Time, ha
 	switch duration := time.Since(startTime); {
 	case hasFailed:
 		limit, b.slowBatchTime = max(min(b.pendingLimit, b.pendingCount)-requestCount*3/4, minFailedLimit), time.Now()
-	case duration > slowBatchDuration:
-		limit, b.slowBatchTime = max(b.pendingLimit-requestCount*3/4, min(b.pendingLimit, minPendingLimit)), time.Now()
-	case duration < fastBatchDuration && b.pendingLimit < minPendingLimit:
+	case b.pendingLimit < minPendingLimit && duration > slowBatchDuration:
+		limit = b.pendingLimit + (requestCount+1)/2
+	case b.pendingLimit < minPendingLimit:
 		limit = b.pendingLimit + requestCount
+	case duration > slowBatchDuration:
+		limit, b.slowBatchTime = max(b.pendingLimit-requestCount*3/4, minPendingLimit), time.Now()
 	}
 	b.pendingCount, b.pendingLimit = b.pendingCount-requestCount, min(limit, cap(b.queued))
 }

@@ -82,6 +82,24 @@ func TestBatcherDrainsTheBacklogOfAStall(t *testing.T) {
 	}
 }
 
+func TestBatcherRecoversWhileOthersSlowTheAggregators(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, outageEnd := newBatcher[int](fullAttestationCount, maxPendingAttestations), time.Now().Add(3*time.Second)
+		b.hasFailed = func([]int) bool { return time.Now().Before(outageEnd) }
+		t.Cleanup(func() { time.Sleep(attestationInterval) })
+		go b.run(t.Context(), attestationInterval, func(ctx context.Context, _ []int) { _ = wait.Sleep(ctx, 400*time.Millisecond) })
+		refusedCount := 0
+		for ; time.Since(outageEnd) < 6*time.Second; time.Sleep(2 * time.Millisecond) {
+			if !b.add(0) && time.Since(outageEnd) > 4*time.Second {
+				refusedCount++
+			}
+		}
+		if refusedCount > 0 {
+			t.Errorf("%d of 500 requests a second are refused over 4 s after the outage; expected 0", refusedCount)
+		}
+	})
+}
+
 func TestBatchSizeFollowsTheRate(t *testing.T) {
 	for gap, expectedSize := range map[time.Duration]int{100 * time.Microsecond: fullAttestationCount, 600 * time.Microsecond: 2 * fullAttestationCount, 3 * time.Millisecond: 33} {
 		synctest.Test(t, func(t *testing.T) {

@@ -23,8 +23,9 @@ const (
 	maxRetrySteps, overloadRetrySteps = 4, 8
 )
 
-// ErrRelaysSilent ends a request that f+1 members have left unanswered, or that can wait for the end of their overload.
-var ErrRelaysSilent = fmt.Errorf("%w: no aggregator answers: %w", clienterror.ErrUnavailable, context.DeadlineExceeded)
+// ErrRelaysSilent ends a request that f+1 members have left unanswered, or that can wait for the end of their overload or outage.
+// The driver then checks the status, because they may have been replaced.
+var ErrRelaysSilent = fmt.Errorf("%w: no aggregator relays the request: %w", clienterror.ErrUnavailable, context.DeadlineExceeded)
 
 // RelayProvider is the relay of the edge or server to which the client is connected.
 // Relay n is that of the nth member of group 0, in the order of the client's reports and status checks.
@@ -69,6 +70,7 @@ type RelayConfig struct {
 // The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
 // would lengthen, so the next member's relay follows it. f+1 include an honest one, and no quorum is left without them.
 // While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none.
+// Once a relay is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
 type RelaySchedule struct {
 	RelayConfig
 	// HasBusyRelay says that a relay has been overloaded or has lacked a quorum, which all sessions then experience.
@@ -192,6 +194,12 @@ func (s *RelaySchedule) RecordFailure(now time.Duration, relay int, failure Rela
 		failed.dueAt, s.HasBusyRelay = now+s.addJitter(failed.retryDelay, failed.retryDelay), true
 	}
 	switch {
+	case relay != RelayProvider && failure != RelayInvalid && s.isDeferrable && s.HasBusyRelay && !s.hasMemberAnswer && !isOverloaded:
+		if relay == len(s.relays)-1 && s.memberAt != Never {
+			s.memberAt = max(now, s.dialAt)
+		} else if relay == len(s.relays)-1 {
+			s.endAt = now
+		}
 	case relay != RelayProvider && (failure == RelayInvalid || !isOverloaded):
 		if s.hasMemberAnswer, s.memberAt = true, Never; failure != RelayBusy {
 			s.turnsEndAt = now
@@ -200,5 +208,7 @@ func (s *RelaySchedule) RecordFailure(now time.Duration, relay int, failure Rela
 		if s.memberAt, s.dialAt, s.endAt = now, 0, Never; failure == RelayBusy && s.isDeferrable {
 			s.deferDial(failed.dueAt)
 		}
+	case relay == RelayProvider && failure == RelayBusy && s.isDeferrable:
+		s.deferDial(failed.dueAt)
 	}
 }

@@ -258,7 +258,23 @@ func (t *Tracker) askNextSource(now time.Time) {
 		}
 	default:
 		t.sendRequest(now, SourceValidatorRelay)
-		check.hedgeStart, check.hedgeAge = now, check.memberDelay
+		if check.hedgeStart, check.hedgeAge = now, check.memberDelay; t.isDeferrable(now, check) {
+			check.hedgeAge = max(check.hedgeAge, t.Validity.expiryAge-GetAge(now, t.Validity.checkedAt))
+		}
+	}
+}
+
+// isDeferrable reports whether check only searches for replaced nodes, while the status is valid. In an outage of
+// all nodes every session has such a check, so it reaches one validator at a random time, and a quorum only at the expiry.
+func (t *Tracker) isDeferrable(now time.Time, check *Check) bool {
+	return !check.isUrgent && !check.countsIfFailed && !t.Validity.IsExpired(now)
+}
+
+// endDeferral gives the running turn its usual duration, because a response needs the check.
+func (t *Tracker) endDeferral(now time.Time, check *Check) {
+	if !check.isUrgent && !check.countsIfFailed && !check.IsFinished && !check.isInProviderTurn() {
+		check.hedgeAge = min(check.hedgeAge, check.memberDelay)
+		t.scheduleTick(now)
 	}
 }
 
@@ -318,8 +334,12 @@ func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keep
 	if isNotSigned {
 		check.notSignedCount++
 	}
+	isLastMember := request.Source == SourceAggregator && request.Member == t.GetMemberCount()-1
+	if (isLastMember || request.Source == SourceValidatorRelay) && (isNotSigned || errors.Is(err, ErrUnreachable)) && t.isDeferrable(now, check) {
+		return true
+	}
 	// One such answer may come from a relay that is short of CPU.
-	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 {
+	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 && !t.isDeferrable(now, check) {
 		t.outageReportedAt = now
 		return false
 	}

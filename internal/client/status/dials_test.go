@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -132,4 +133,20 @@ func TestDialMonitorTellsAnOverloadFromAnOutageAndFromOneSlowMember(t *testing.T
 	m.FinishDial(h.now, h.now, 0, false, true)
 	expectLoad("an overload after a dropped handshake", loadLifetime-1, MembersOverloaded)
 	expectLoad("it expires", 1, MembersNormal)
+}
+
+func TestSearchWithAValidStatusAsksOneValidatorAtARandomTime(t *testing.T) {
+	for _, err := range []error{ErrUnreachable, ErrNotSigned} {
+		earlyCount := 0
+		for range 200 {
+			h := newSessionHarness(t)
+			times := h.runOutage(epochDuration-2100*time.Millisecond, h.StartAfterFailure, func(Source) error { return err })
+			if h.expect("no quorum before the expiry", len(times[SourceValidators]) == 0); slices.ContainsFunc(times[SourceValidatorRelay], func(at time.Duration) bool { return at < 12*time.Second }) {
+				earlyCount++
+			}
+			times = h.runOutage(4*time.Second, h.Start, func(Source) error { return err })
+			h.expect("a response that waits ends the deferral", len(times[SourceValidators]) > 0 || len(times[SourceValidatorRelay]) > 0)
+		}
+		newHarness(t).expect("under half ask it within 12 s", earlyCount < 100)
+	}
 }

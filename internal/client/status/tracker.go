@@ -101,6 +101,7 @@ func (t *Tracker) Prefetch(now time.Time) {
 // Start returns the running check, one that has just finished, or else a new one.
 func (t *Tracker) Start(now time.Time) *Check {
 	check := t.findOrStartCheck(now)
+	t.endDeferral(now, check)
 	check.isUrgent = true
 	return t.awaitCheck(now, check, min(urgentHedgeDelay+connectionRoundTrips*t.GetRoundTrip(), hedgeDelay))
 }
@@ -113,6 +114,7 @@ func (t *Tracker) Renew(now time.Time) *Check {
 	}
 	check := t.findOrStartCheck(now)
 	t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
+	t.endDeferral(now, check)
 	t.hastenProviderRetry(now, check)
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)
