@@ -18,6 +18,9 @@ const (
 	promptRefusalCount, refusalSweepTime = 2, 6 * time.Second
 	// With edges, each dial of a server that brings no answer doubles the time until the next, up to maxFallbackInterval.
 	maxFallbackInterval = 16 * time.Second
+	// With edges, only maxRefundCount dials in a row are refunded for getting no TCP connection. Each further one uses the budget for
+	// minRedialInterval longer than the previous, up to maxDialInterval, less a random half. That spreads the handshakes after an outage.
+	maxRefundCount, minRedialInterval = 4, 500 * time.Millisecond
 	// For slowMemory after a replica has proved slow and not dead, a call dials another only after slowDialDelay of silence.
 	slowMemory, slowDialDelay = 30 * time.Second, 3 * time.Second
 	// budgetPollInterval is how often a waiting call looks for a refund, or for a connection that another call has opened.
@@ -33,8 +36,12 @@ type dialBudget struct {
 	spentUntil, pendingUntil, interval time.Duration
 	// isSpeculative says that silence alone has caused that dial.
 	isSpeculative bool
+	// isUnresolved is false once that dial has got no TCP connection, so that the other calls that waited for it do not count.
+	isUnresolved bool
 	// refusalCount counts the dials since the latest success that were followed by another without a call in flight.
 	refusalCount int
+	// unreachableCount counts the dials that got no TCP connection since the latest sign of life.
+	unreachableCount int
 	// A client with edges dials no server before fallbackAt.
 	fallbackAt, fallbackInterval time.Duration
 	// aliveAt is the time of the latest answer or retry time of any node.
@@ -63,7 +70,7 @@ func (b *Balancer) spendDial(index int, now time.Duration, isHedge bool) {
 		}
 	}
 	d.node, d.interval, d.isSpeculative = b.servers[index], interval, isHedge && now-d.aliveAt > minHedgeMargin
-	d.spentUntil, d.pendingUntil = now+applyJitter(interval, 8), now+applyJitter(maxPendingDialWait, 5)
+	d.spentUntil, d.pendingUntil, d.isUnresolved = now+applyJitter(interval, 8), now+applyJitter(maxPendingDialWait, 5), true
 	if b.isFallback(index) {
 		d.fallbackInterval = min(max(2*d.fallbackInterval, maxDialInterval), maxFallbackInterval)
 		d.fallbackAt = now + applyJitter(d.fallbackInterval, 2)
@@ -99,6 +106,9 @@ func (b *Balancer) getDialTime(request *Request, index int, startedAt, now time.
 	d := &b.budget
 	if d.node != nil { // An older call comes first, because it has passed more nodes.
 		dialAt = d.spentUntil + max(min(startedAt, d.spentUntil)-(d.spentUntil-2*d.interval), 0)/100
+		if unreachableAt := b.loads[index].unreachableAt; unreachableAt > 0 { // The nodes that are down take turns.
+			dialAt += max(unreachableAt-(d.spentUntil-time.Minute), 0) / 200
+		}
 		if now < d.pendingUntil && d.node.IsDialing() {
 			dialAt = max(dialAt, d.pendingUntil)
 		}
@@ -146,15 +156,40 @@ func (b *Balancer) recordDialOutcome(index int, now time.Duration, err error) {
 	if err == nil {
 		d.refusalCount, d.fallbackAt, d.fallbackInterval = 0, 0, 0
 	}
-	isUnreachable := err != nil && transport.IsUnreachable(err)
-	if node == d.node && (err == nil || isUnreachable || code != 0 && code != protocol.CodeOverloaded && code != protocol.CodeUnavailable) {
-		// Otherwise the clients would reach the servers as often as the edges when all return from an outage.
-		if d.node = nil; b.isFallback(index) && (!isUnreachable || !load.isUnreachable) {
-			d.fallbackAt, d.fallbackInterval = 0, d.fallbackInterval/2
+	switch wasUnreachable := load.unreachableAt > 0; {
+	case err != nil && transport.IsUnreachable(err):
+		if load.unreachableAt = now; node == d.node && d.isUnresolved {
+			d.isUnresolved = false
+			b.refundUnreachableDial(index, now, wasUnreachable)
+		}
+	case err == nil || code != 0: // A canceled call shows nothing.
+		if load.unreachableAt = 0; err == nil || isBusy(err) {
+			d.unreachableCount = 0
+		}
+		if node == d.node && code != protocol.CodeOverloaded && code != protocol.CodeUnavailable {
+			b.refundDial(index)
 		}
 	}
-	if err == nil || code != 0 {
-		load.isUnreachable = isUnreachable
+}
+
+// The caller of refundDial holds the mutex.
+func (b *Balancer) refundDial(index int) {
+	if b.budget.node = nil; b.isFallback(index) {
+		b.budget.fallbackAt, b.budget.fallbackInterval = 0, b.budget.fallbackInterval/2
+	}
+}
+
+// refundUnreachableDial refunds less if every node seems to be down. The caller holds the mutex.
+func (b *Balancer) refundUnreachableDial(index int, now time.Duration, wasUnreachable bool) {
+	d := &b.budget
+	switch d.unreachableCount++; {
+	case b.options.EdgeCount > 0 && d.unreachableCount > maxRefundCount:
+		interval := min(time.Duration(d.unreachableCount-maxRefundCount)*minRedialInterval, maxDialInterval)
+		d.spentUntil = now + applyJitter(interval, 2)
+	case wasUnreachable: // The clients must not reach the servers as often as the edges when all return from an outage.
+		d.node = nil
+	default:
+		b.refundDial(index)
 	}
 }
 
@@ -170,7 +205,7 @@ func (b *Balancer) admitFirstAttempt(request *Request, index int, now time.Durat
 	}
 	isHedge := b.callCount > 0
 	if b.needsDial(index, now) && now >= b.getDialTime(request, index, now, now, isHedge) {
-		if isHedge || b.isFallback(index) || b.loads[index].isUnreachable { // The only connection of a client is free, except after an outage.
+		if isHedge || b.isFallback(index) || b.loads[index].unreachableAt > 0 { // The only connection of a client is free, except after an outage.
 			b.spendDial(index, now, isHedge)
 		}
 		return index
@@ -185,7 +220,8 @@ func (b *Balancer) admitFirstAttempt(request *Request, index int, now time.Durat
 			connectedIndex = other
 		}
 	}
-	if connectedIndex == index && b.isFallback(index) && b.needsDial(index, now) {
+	if connectedIndex == index && b.options.EdgeCount > 0 && b.needsDial(index, now) && (b.isFallback(index) || b.budget.unreachableCount > maxRefundCount) {
+		// Each call would otherwise find another node that has no backoff yet.
 		return slices.Index(b.servers, SelectEdges(b.servers[:b.options.EdgeCount], request.Affinity.Seed)[0])
 	}
 	return connectedIndex

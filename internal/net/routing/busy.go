@@ -25,8 +25,8 @@ type liveness struct {
 	isBusy  bool
 	// Every sign of life from busySince to busyAt was a retry time. That defers dials for busyLimit. busyAt is 0 after an answer.
 	busySince, busyAt, busyLimit time.Duration
-	// isUnreachable says that the latest attempt got no TCP connection.
-	isUnreachable bool
+	// unreachableAt is the time of the latest attempt if that got no TCP connection, and otherwise 0.
+	unreachableAt time.Duration
 }
 
 func isBusy(err error) bool {

@@ -62,6 +62,8 @@
 //     over at once, within the dial budget.
 //   - Live edge: After a retry time, no other edge is dialed for 3 s. No server is dialed for 5 s after that or after an answer during the
 //     call, unless the edge fails later. An edge names a retry time while the servers answer no edge, and returns 503 if only it has lost them.
+//   - Every node down: Only four dials in a row are refunded for getting no TCP connection. Further ones are 0.5 s apart, and 0.5 s more each
+//     time up to 4 s, less a random half. The nodes take turns.
 //   - Busy edge: One that names nothing but retry times holds its client for a random 20 to 60 s, and from the servers for three times that.
 //   - Fallback: Each dial of a server that brings no answer delays the next by a random 2 to 4 s, doubling up to 8 to 16 s. A client that
 //     only a server has answered tries its edges again after 30 s.

@@ -35,6 +35,16 @@ func (b *Balancer) orderServers(seed uint32) []*Node {
 	return slices.Concat(healthy, OrderNodes(b.servers[b.options.EdgeCount:], seed), suspended[:min(len(suspended), PreferredEdgeCount-len(healthy))])
 }
 
+// selectFirstServer returns the first of orderServers, and leaves the probes of the later edges to the failover.
+func (b *Balancer) selectFirstServer(seed uint32) *Node {
+	for _, edge := range slices.SortedFunc(slices.Values(b.servers[:b.options.EdgeCount]), compareByPreference(seed)) {
+		if edge.admitCall() {
+			return edge
+		}
+	}
+	return OrderNodes(b.servers[b.options.EdgeCount:], seed)[0]
+}
+
 // canKeepConnection reports whether the client with affinity may keep its connection to current at uptime now.
 func (b *Balancer) canKeepConnection(affinity *Affinity, current *Node, now time.Duration) bool {
 	index := slices.Index(b.servers, current)

@@ -103,24 +103,41 @@ func TestBusyEdgeCausesNoDialInAnOutageOfTwentySeconds(t *testing.T) {
 	})
 }
 
-func TestOutageOfEveryNodeCausesFewDialsOfServers(t *testing.T) {
-	runOnLink(t, 7, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
-		const edgeCount, maxDialCount = 2, 20
-		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), edgeCount // indexed like n.replicas
-		for _, replica := range n.replicas {
-			replica.status.Store(statusKilled)
-		}
-		n.startReads(60, time.Second, func(time.Duration, error) {})
-		var dialCount int64
-		for _, server := range n.replicas[edgeCount:] {
-			dialCount += server.connectionCount.Load()
-		}
-		if dialCount > maxDialCount {
-			t.Errorf("the servers got %d dials in a minute; expected at most %d", dialCount, maxDialCount)
-		}
-		n.replicas[1].status.Store(http.StatusOK)
-		if duration := n.read(1); duration > 4*time.Second {
-			t.Errorf("the first read after an edge's return took %v; expected at most 4s", duration)
-		}
-	})
+func TestOutageOfEveryNodeCausesFewDials(t *testing.T) {
+	const edgeCount, nodeCount, maxDialCount, maxServerDialCount = 9, 14, 80, 22
+	// Each case names the nodes that return, and bounds the time until a read succeeds.
+	for name, test := range map[string]struct {
+		begin, end  int
+		maxDuration time.Duration
+	}{
+		"all":                  {0, nodeCount, 5 * time.Second},
+		"all but one edge":     {1, nodeCount, 15 * time.Second},
+		"only the servers":     {edgeCount, nodeCount, 30 * time.Second},
+		"only the second edge": {1, 2, 30 * time.Second},
+	} {
+		runOnLink(t, nodeCount, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+			n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), edgeCount // indexed like n.replicas
+			for _, replica := range n.replicas {
+				replica.status.Store(statusKilled)
+			}
+			n.startReads(60, time.Second, func(time.Duration, error) {})
+			var serverDialCount int64
+			for _, server := range n.replicas[edgeCount:] {
+				serverDialCount += server.connectionCount.Load()
+			}
+			if dialCount, _ := n.countTraffic(); dialCount > maxDialCount || serverDialCount > maxServerDialCount {
+				t.Errorf("%d dials in 70 s, %d of them to servers; expected at most %d and %d", dialCount, serverDialCount, maxDialCount, maxServerDialCount)
+			}
+			for _, replica := range n.replicas[test.begin:test.end] {
+				replica.status.Store(http.StatusOK)
+			}
+			for start, isServed := time.Now(), false; !isServed; {
+				_, err := n.sendRequest(Request{})
+				if isServed = err == nil; time.Since(start) > test.maxDuration {
+					t.Errorf("%s returned, and no read succeeded within %v", name, test.maxDuration)
+					return
+				}
+			}
+		})
+	}
 }

@@ -115,6 +115,9 @@ func (b *Balancer) GetCurrentServer(affinity *Affinity) *Node {
 			return other
 		}
 	}
+	if b.isFallback(slices.Index(b.servers, preferred)) && preferred != affinity.current.Load() {
+		return SelectEdges(b.servers[:b.options.EdgeCount], affinity.Seed)[0]
+	}
 	return preferred
 }
 
@@ -122,7 +125,7 @@ func (b *Balancer) getPreferredServer(affinity *Affinity) *Node {
 	if current := affinity.current.Load(); current != nil && current.suspendedUntil.Load() == 0 && b.canKeepConnection(affinity, current, ReadUptime()) {
 		return current
 	}
-	return b.orderServers(affinity.Seed)[0]
+	return b.selectFirstServer(affinity.Seed)
 }
 
 // replicaCall is what a Call needs when it serves a Request.

@@ -191,17 +191,24 @@ test("an overloaded edge causes no dial as its latency rises, and one after a st
     }
   }));
 
-test("an outage of every node causes few dials", (context) =>
+test("an outage of every node causes few dials, and the client then finds any node that returns", (context) =>
   runInVirtualTime(context, async () => {
-    const serverDials = new Set<string>(); // Simultaneous requests share a dial.
-    let edgeDialCount = 0;
-    const callServer = createCaller(2, ({ url }) => {
-      if (/:[01]\//.test(url)) edgeDialCount++;
-      else serverDials.add(`${url} ${performance.now()}`);
-      return sleep(1).then(() => Promise.reject(new Error("connection refused")));
-    });
-    await Promise.allSettled(Array.from({ length: 60 }, (_, index) => sleep(1000 * index).then(() => callServer())));
-    assert.ok(edgeDialCount <= 150 && serverDials.size <= 30, `${edgeDialCount} dials of edges and ${serverDials.size} of servers`);
+    for (const returning of [/:0\//, /:1\//, /:([2-9]|1\d)\//]) {
+      const dials = new Set<string>(); // Simultaneous requests share a dial.
+      let isDown = true;
+      const callServer = createCaller(2, async ({ url }) => {
+        dials.add(`${url} ${performance.now()}`);
+        await sleep(1);
+        if (isDown || !returning.test(url)) throw new Error("connection refused");
+        return { status: 200, body: [] };
+      });
+      await Promise.allSettled(Array.from({ length: 30 }, (_, index) => sleep(2000 * index).then(() => callServer())));
+      assert.ok(dials.size <= 70, `${dials.size} dials in 70 s`);
+      isDown = false;
+      await callServer()
+        .catch(() => callServer())
+        .catch(() => callServer());
+    }
   }));
 
 test("a pending handshake outlasts a timeout, and ends with a call that another node has answered", async (context) => {

@@ -10,6 +10,10 @@ const PROMPT_REFUSAL_COUNT = 2;
 const REFUSAL_SWEEP_MS = 6000;
 /** With edges, each dial of a server that brings no answer doubles the time until the next, up to this. */
 const MAX_FALLBACK_INTERVAL_MS = 16_000;
+/** With edges, only this many dials in a row are refunded for getting no response. That spreads the handshakes after an outage. */
+const MAX_REFUND_COUNT = 4;
+/** Each further one uses the budget for this much longer than the previous, up to `MAX_DIAL_INTERVAL_MS`, less a random half. */
+const MIN_REDIAL_INTERVAL_MS = 500;
 /** For this long after a replica has proved slow and not dead, a call dials another only after `SLOW_DIAL_DELAY_MS` of silence. */
 export const SLOW_MEMORY_MS = 30_000;
 const UNAVAILABLE_STATUS = 503;
@@ -36,6 +40,10 @@ export class DialBudget {
   #intervalMs = 0;
   /** Counts the dials since the latest success that were followed by another without a call in flight. */
   #refusalCount = 0;
+  /** Counts the dials that got no response since the latest sign of life. `#isUnresolved` lets each count once. */
+  #unreachableCount = 0;
+  #isUnresolved = false;
+  #hasEdges = false;
   /** A client with edges dials no server earlier. */
   #fallbackAt = 0;
   #fallbackIntervalMs = 0;
@@ -45,13 +53,19 @@ export class DialBudget {
   /** Until then, a hedge of an edge waits for twice `SLOW_DIAL_DELAY_MS`. */
   #overloadedUntil = 0;
 
-  /** Returns when a call that began at `startedAt` may dial. An older call comes first, because it has passed more nodes. */
-  getDialTime(startedAt: number, isHedge: boolean, isFallbackDial: boolean): number {
+  /** Whether a client with edges has used up its refunds. */
+  get isEveryNodeDown(): boolean {
+    return this.#hasEdges && this.#unreachableCount > MAX_REFUND_COUNT;
+  }
+
+  /** Returns when a call that began at `startedAt` may dial `node`. An older call comes first, because it has passed more nodes. */
+  getDialTime(node: NodeHealth, startedAt: number, isHedge: boolean, isFallbackDial: boolean): number {
     const rankMs = Math.max(Math.min(startedAt - this.#spentUntil, 0) + 2 * this.#intervalMs, 0) / 100;
+    const turnMs = Math.max(node.unreachableAt - this.#spentUntil + 60_000, 0) / 200; // The nodes that are down take turns.
     // Answers to other calls defer the dial by at most one more delay.
     const silentSince = Math.min(Math.max(startedAt, this.#aliveAt), startedAt + SLOW_DIAL_DELAY_MS);
     return Math.max(
-      this.#node ? this.#spentUntil + rankMs : 0,
+      this.#node ? this.#spentUntil + rankMs + turnMs : 0,
       isFallbackDial ? this.#fallbackAt : 0,
       isHedge && startedAt < this.#slowUntil ? silentSince + SLOW_DIAL_DELAY_MS : 0,
       isHedge && startedAt < this.#overloadedUntil ? startedAt + 2 * SLOW_DIAL_DELAY_MS : 0,
@@ -66,6 +80,7 @@ export class DialBudget {
     else if (this.#node && ++this.#refusalCount >= PROMPT_REFUSAL_COUNT)
       intervalMs = Math.min(intervalMs, REFUSAL_SWEEP_MS / provider.servers.length);
     [this.#node, this.#intervalMs, this.#spentUntil] = [node, intervalMs, performance.now() + applyJitter(intervalMs, 8)];
+    [this.#isUnresolved, this.#hasEdges] = [true, provider.edges.length > 0];
     if (!isFallback(provider, endpoint)) return;
     this.#fallbackIntervalMs = Math.min(Math.max(2 * this.#fallbackIntervalMs, MAX_DIAL_INTERVAL_MS), MAX_FALLBACK_INTERVAL_MS);
     this.#fallbackAt = performance.now() + applyJitter(this.#fallbackIntervalMs, 2);
@@ -73,9 +88,19 @@ export class DialBudget {
 
   /** Refunds the dial unless `node` is overloaded or unavailable. `error` is undefined after an answer. */
   recordOutcome(node: NodeHealth, isFallbackNode: boolean, error?: unknown): void {
-    if (error === undefined || getRetryAfterMs(error) > 0) this.#aliveAt = performance.now();
+    if (error === undefined || getRetryAfterMs(error) > 0) [this.#aliveAt, this.#unreachableCount] = [performance.now(), 0];
     if (error === undefined) this.#refusalCount = this.#fallbackAt = this.#fallbackIntervalMs = 0;
     if (node !== this.#node || [OVERLOADED_STATUS, UNAVAILABLE_STATUS].includes(getHttpStatus(error))) return;
+    if (error !== undefined && getHttpStatus(error) === 0) {
+      if (!this.#isUnresolved) return;
+      this.#isUnresolved = false;
+      this.#unreachableCount++;
+      if (this.isEveryNodeDown) {
+        const intervalMs = Math.min((this.#unreachableCount - MAX_REFUND_COUNT) * MIN_REDIAL_INTERVAL_MS, MAX_DIAL_INTERVAL_MS);
+        this.#spentUntil = performance.now() + applyJitter(intervalMs, 2);
+        return;
+      }
+    }
     this.#node = undefined;
     // Otherwise the clients would reach the servers as often as the edges when all return from an outage.
     if (isFallbackNode && !node.isUnreachable) [this.#fallbackAt, this.#fallbackIntervalMs] = [0, this.#fallbackIntervalMs / 2];

@@ -30,6 +30,8 @@ export class NodeHealth {
   suspendedUntil = 0;
   /** Until then, a read or a write does not dial the node. */
   redialAt = 0;
+  /** The time of the latest request if that got no response. */
+  unreachableAt = -Infinity;
   /** The number of unanswered reads and writes. */
   callCount = 0;
   /** Unlike `answeredAt`, it includes every HTTP status. */
@@ -51,7 +53,7 @@ export class NodeHealth {
   /** Takes a response with any HTTP status. */
   recordResponse(outcome: "answer" | "busy" | "error"): void {
     const now = (this.#respondedAt = performance.now());
-    [this.#lastOutcome, this.#networkErrorCount, this.redialAt] = [outcome, 0, 0];
+    [this.#lastOutcome, this.#networkErrorCount, this.redialAt, this.unreachableAt] = [outcome, 0, 0, -Infinity];
     if (outcome === "error") return;
     if (outcome === "answer") {
       this.#busySince = undefined;
@@ -63,7 +65,7 @@ export class NodeHealth {
 
   /** Takes a request that got no response. `fetch` cannot tell a refused connection from a refused handshake. */
   recordNetworkError(): void {
-    const now = performance.now();
+    const now = (this.unreachableAt = performance.now());
     this.#lastOutcome = "error";
     if (this.#networkErrorCount++ === 0 || now - this.redialAt > MAX_DIAL_GAP_MS) this.#outageStart = this.redialAt = now;
     else this.redialAt = now + applyJitter(Math.min(Math.max((now - this.#outageStart) / 2, MIN_DIAL_BACKOFF_MS), MAX_DIAL_BACKOFF_MS), 2);

@@ -201,7 +201,9 @@ export class HedgedCall<T> {
       replicas ? getHealth(endpoint).redialAt : 0,
       needsDial && state === "unstarted" ? this.#firstDialAt : 0,
       needsDial && replicas ? replicas.getDeferralEnd(endpoint, this.#startedAt) : 0,
-      needsDial && replicas ? replicas.budget.getDialTime(this.#startedAt, isHedge, isFallback(replicas.provider, endpoint)) : 0,
+      needsDial && replicas
+        ? replicas.budget.getDialTime(getHealth(endpoint), this.#startedAt, isHedge, isFallback(replicas.provider, endpoint))
+        : 0,
     );
     return dialAt > now ? dialAt : 0;
   }

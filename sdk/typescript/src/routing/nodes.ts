@@ -103,7 +103,9 @@ export class Nodes {
   getCurrentServer(provider: Provider): Endpoint {
     const ordered = this.#orderServers(provider);
     const first = getElement(ordered, 0);
-    return (this.#needsDial(first) ? ordered.find((node) => this.#getHealth(node).callCount > 0) : undefined) ?? first;
+    if (!this.#needsDial(first)) return first;
+    const isFallbackDial = isFallback(provider, first) && first.url !== this.#currentUrl;
+    return ordered.find((node) => this.#getHealth(node).callCount > 0) ?? (isFallbackDial ? getElement(provider.edges, 0) : first);
   }
 
   /** Returns the healthy ones of `listed` that this client prefers, and moves it there unless it is on one of them. */
@@ -222,7 +224,7 @@ export class Nodes {
     const isFallbackDial = isFallback(provider, first);
     // The only connection of a client is free, unless it is to a server in place of an edge.
     if ((!busy && !isFallbackDial) || isConnected(first)) return servers;
-    if (this.#needsDial(first) && now >= this.#budget.getDialTime(now, busy !== undefined, isFallbackDial)) {
+    if (this.#needsDial(first) && now >= this.#budget.getDialTime(this.#getHealth(first), now, busy !== undefined, isFallbackDial)) {
       this.#budget.spend(this.#getHealth(first), provider, first);
       return servers;
     }
