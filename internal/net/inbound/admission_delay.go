@@ -10,6 +10,8 @@ import (
 
 // This file applies the node's admission.Limiter. Registered nodes and pings are exempt from it.
 
+var errCallerLeft = &protocol.Error{Code: protocol.CodeOverloaded, Message: "this node is overloaded, and the caller has closed its connection", RetryAfter: admission.TargetDelay}
+
 func getPriority(route string) admission.Priority {
 	switch route {
 	case protocol.RouteReport, protocol.RouteRelayViolation, protocol.RouteView, protocol.RouteReceipts, protocol.RouteForce:
@@ -36,6 +38,11 @@ func (c *serverConn) checkQueueDelay(route *route) error {
 	now := time.Since(clockOrigin)
 	if server.limiter.Advance(now) {
 		go server.probeScheduler(now)
+	}
+	// After a pause, the sockets hold the requests of clients that have left. A write or an attestation still counts.
+	isRead := route.name == protocol.RouteRead || route.name == protocol.RouteConfirmedRead
+	if isRead && server.limiter.GetQueueDelay(now) > admission.TargetDelay && hasHangUpEvent(c.socket) {
+		return server.recordOverload(errCallerLeft)
 	}
 	if retryTime := server.limiter.Admit(now, &c.usage, route.priority); retryTime > 0 {
 		return server.recordOverload(&protocol.Error{Code: protocol.CodeOverloaded, Message: "this node is overloaded", RetryAfter: retryTime})

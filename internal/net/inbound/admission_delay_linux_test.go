@@ -88,3 +88,29 @@ func TestClosedConnectionGetsNoKeyExchange(t *testing.T) {
 		t.Errorf("%d ClientHellos were parsed; expected that of the open connection", helloCount.Load())
 	}
 }
+
+func TestQueueDelayRefusesOnlyTheReadsOfAClientThatHasLeft(t *testing.T) {
+	for _, test := range []struct {
+		route               string
+		queueDelay          time.Duration
+		isHungUp, isRefused bool
+	}{
+		{protocol.RouteConfirmedRead, time.Second, true, true},
+		{protocol.RouteConfirmedRead, time.Second, false, false},
+		{protocol.RouteConfirmedRead, 0, true, false},
+		{protocol.RouteConfirmedWrite, time.Second, true, false},
+		{protocol.RouteRelayAttest, time.Second, true, false},
+	} {
+		socket := new(polledConn)
+		socket.hungUp.Store(test.isHungUp)
+		conn := &serverConn{socket: socket, server: &Server{options: ServerOptions{RefusesByQueueDelay: true}, limiter: admission.NewLimiter(1, 1)}}
+		// The second interval starts in the future, so that the call starts no third.
+		for _, now := range []time.Duration{time.Since(clockOrigin), time.Since(clockOrigin) + time.Hour} {
+			conn.server.RecordQueueDelay(test.queueDelay)
+			conn.server.limiter.Advance(now)
+		}
+		if err := conn.checkQueueDelay(&route{name: test.route, priority: getPriority(test.route)}); (err != nil) != test.isRefused {
+			t.Errorf("%+v: the call gets %v", test, err)
+		}
+	}
+}

@@ -7,7 +7,7 @@
 //     the delay or 2 s.
 //   - Which calls are refused: A connection's share follows its calls in the last second, and its first is admitted. Pings and registered
 //     nodes are exempt. So are 127 reports and forced deletions a second, and 15 writes, attestations, confirmations and status requests.
-//     Reads from an aggregator go first.
+//     Reads from an aggregator go first. On Linux, every read whose client has closed its connection is refused.
 //   - Handshakes above that delay: Each first waits for 6 times the delay, up to 1 s. On Linux, a connection that its client has closed
 //     gets no key exchange.
 //   - Open connections: max_connections, 65,536 by default, lowered to leave 2,048 descriptors of the process, or half of a limit below
