@@ -42,7 +42,7 @@ An independent, model-run review compared each with the test that it had replace
 | --- | --- |
 | The checker's `isOverlappingCopy` | Weaker. It let one deletion explain two skips, and accepted a put at the version of a failed deletion after a gap. Both are refused again, and have a case |
 | The gateway's count of fallback reads, 3 instead of 2 | As strict: the third is the index page of the deleted key. The match is now exact, where 30 would have passed |
-| The simulator's `applyLoad` | Weaker than the rule. It allowed a missing value if any signed write replaced it; that write must now be saved |
+| The simulator's `applyLoad` | Weaker than the rule. It allowed a missing value if any signed write replaced it; that write must now be saved. None of 650 seeds reached that case, so `TestOnlyAWriteThatASavedOneReplacesIsLoadedWithoutItsValue` is what tests the rule |
 | The outbox model's exemption for a pruned chained version | As strict as it can be: that signature may have applied, and the exemption needs a forced copy |
 | Its exemption for a revoked deletion with a copy | Weaker. It also skipped the check that no earlier log had saved the write, which now comes first |
 | `HasAppliedTerm` in the status of the sequencing tests | As strict. It keeps their divergence checks active, and `TestReplicaIsOutvotedOnlyInTheLeadersHistory` has the other case |
