@@ -148,14 +148,18 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 		},
 		askMembers: func(ctx context.Context) (*session.Delivery, error) { return d.Delivery, d.collectDirectly(ctx) },
 	}.run(ctx)
-	if err != nil {
-		if d.ReceiveRelaySchedule(schedule); errors.Is(err, session.ErrRelaysSilent) {
-			d.log.network.status.startAfterFailure() // The members may have been replaced.
-		}
-		return err
+	if err == nil {
+		*d.Delivery = *covered
+		return nil
 	}
-	*d.Delivery = *covered
-	return nil
+	if d.ReceiveRelaySchedule(schedule); errors.Is(err, session.ErrRelaysSilent) {
+		// The members may have been replaced. A process that only opens and closes would never learn that unless it waited.
+		checker := d.log.network.status
+		if check := checker.startAfterFailure(); d.SkipsLedger() && !schedule.HasOverload && checker.isExpired() && check.wait(ctx) == nil && d.isOutdated() {
+			return d.collectDirectly(ctx)
+		}
+	}
+	return err
 }
 
 // receiveRelayed passes the answer of a relay to attempt, which is a copy of the Delivery.

@@ -64,3 +64,18 @@ func TestConfirmedSessionCallsNoValidatorWhileTheAggregatorsLackAQuorum(t *testi
 	f.intercept(nil, f.nodes...)
 	expectEqual(t, "covered by the next run", f.attest(f.newClient(options)).Covered, true)
 }
+
+func TestClientThatOnlyClosesFindsTheReplacedAggregatorsBehindBusyRelays(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore()}
+	c := f.newClient(options)
+	f.get(c, "key")
+	f.intercept(onRoute(protocol.RouteRelayAttest, failWith(protocol.CodeUnavailable)), slices.Concat(f.servers, f.aggregators)...)
+	expectNotCovered(t, c.Close(f.withTimeout()), true)
+	f.restartProcess()
+	replacements := f.replaceAggregators()
+	ctx, cancel := context.WithTimeout(f.ctx, 6*time.Second)
+	defer cancel()
+	_ = f.newClient(options).Close(ctx) // The replacements' epoch decides whether it is covered.
+	expectEqual(t, "the replacements have the attestation", len(f.listAttestations(replacements...)), 1)
+}

@@ -20,9 +20,9 @@ const (
 	backgroundHedgeDelay = 3 * time.Second
 	// While the status is valid, the provider's turn outlasts a short stall of any role.
 	validHedgeDelay, validHedgeJitter = 4 * time.Second, 2 * time.Second
-	// Otherwise the f+1 aggregators share membersDelay, so that a first dial can wait behind those of all other sessions.
-	// A validator's relay has as long as one of them.
-	membersDelay, membersJitter = 5500 * time.Millisecond, 1500 * time.Millisecond
+	// Otherwise the f+1 aggregators share membersDelay, which includes a handshake, and a validator's relay has as long as one of them.
+	// If all are silent, a call still has time for the quorum.
+	membersDelay, membersJitter = 4 * time.Second, time.Second
 	// A busy relay is asked again after one to two retry delays. Those double up to maxRetryDelay, from minRetryDelay in an urgent check.
 	minRetryDelay, backgroundRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second, 2 * time.Second
 	// With MembersOverloaded, each retry has overloadRetryDelay, and each turn after the provider's one to two overloadTurnDivisor-ths of an epoch.

@@ -23,7 +23,7 @@ function encodeAcknowledgment(key: SeedKey, attestation: Attestation, status: St
   return encode(Acknowledgment, { epoch: 0, statuses: [status], path, signature, requestsReceipts: false, configurationSequence: 0 });
 }
 
-function startOutage(context: TestContext, statuses: Status[]) {
+function startOutage(context: TestContext, statuses: Status[], relayStatus = 404) {
   const keys = ["01", "02", "03", "04"].map((byte) => new SeedKey(byte.repeat(32)));
   const group = keys.map(({ publicKey }, index) => ({ url: `mock:${index}`, publicKey }));
   let submissionCount = 0;
@@ -36,7 +36,7 @@ function startOutage(context: TestContext, statuses: Status[]) {
       return Promise.resolve({ status: 200, body: [encodeAcknowledgment(getElement(keys, member), decode(Attestation, body), status)] });
     const isSubmission = url.endsWith("/v1/submit");
     submissionCount += Number(isSubmission);
-    return Promise.resolve({ status: isSubmission ? 200 : 503, body: [] });
+    return Promise.resolve({ status: isSubmission ? 200 : url.includes("/relay/") ? relayStatus : 503, body: [] });
   });
   context.after(() => client.scope.cancel(new Error("the test has ended")));
   client.network.adoptConfigurations([{ ...genesis.log, sequence: 1, aggregatorGroups: [group] }]);
@@ -45,20 +45,22 @@ function startOutage(context: TestContext, statuses: Status[]) {
   return { client, addView, sentSignatures, getSubmissionCount: () => submissionCount };
 }
 
-async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean): Promise<number> {
-  const { client, addView, getSubmissionCount } = startOutage(context, statuses);
+async function countSubmissions(context: TestContext, statuses: Status[], isScheduled: boolean, relayStatus?: number): Promise<number> {
+  const { client, addView, getSubmissionCount } = startOutage(context, statuses, relayStatus);
   await addView();
   await new Delivery(client, client.scope, getElement(client.state.sealLastWritten(), 0), isScheduled).run().catch(() => undefined);
   return getSubmissionCount();
 }
 
-test("an attestation that f + 1 aggregators have matched is posted only on request, and to one validator", async (context) => {
+test("an attestation that f + 1 aggregators have matched is posted only on request, to one validator, and not while a relay is busy", async (context) => {
   const submissionCounts = await Promise.all([
     countSubmissions(context, ["matched", "matched"], true),
     countSubmissions(context, ["matched", "matched"], false),
     countSubmissions(context, ["matched", "unknown"], true),
+    countSubmissions(context, ["matched", "matched"], false, 503),
+    countSubmissions(context, ["matched", "unknown"], false, 503),
   ]);
-  assert.deepEqual(submissionCounts, [0, 1, getWitnessCount(genesis)]);
+  assert.deepEqual(submissionCounts, [0, 1, getWitnessCount(genesis), 0, getWitnessCount(genesis)]);
 });
 
 test("the end of a session posts one matched attestation, and a repetition posts all", async (context) => {

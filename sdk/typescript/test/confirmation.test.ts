@@ -517,7 +517,9 @@ test("a relay that stalls or repeats a member is bypassed", async (context) => {
     const first = getElement(decode(RelayedAcknowledgments, await forward()), 0);
     return encode(RelayedAcknowledgments, [first, first, first]);
   };
-  for (const relay of [waitForAbort, repeatMember]) {
+  const stallProvider: Handlers[string] = (request, forward) =>
+    genesis.log.servers.some(({ url }) => request.url.startsWith(`${url}/`)) ? waitForAbort(request) : repeatMember(request, forward);
+  for (const relay of [stallProvider, repeatMember]) {
     const { client, routes } = await openWithHandlers(context, { "relay/attest": relay });
     await client.get("demo/key");
     await client.close();

@@ -1,13 +1,16 @@
 // The relayed status: the checker's decisions in virtual time, and a provider that cheats with it against a devnet.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { type MemberLoad, MemberMonitor } from "../src/client/member-load.js";
 import { NOT_SIGNED, StatusChecker } from "../src/client/status-checker.js";
 import { Scope } from "../src/concurrency/scope.js";
+import { TallyrodError } from "../src/errors.js";
 import { MemoryStore, type TransportRequest } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
 import { decode, encode, type Infer } from "../src/protocol/codec.js";
 import { getWitnessCount } from "../src/protocol/genesis.js";
 import { LogStatusProof, StatusResponse } from "../src/protocol/status.js";
+import { StatusError } from "../src/routing/status-error.js";
 import { failRequest, type Forward, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
@@ -18,7 +21,12 @@ after(() => devnet.stop());
 const EPOCH_MS = 30_000;
 
 /** Returns a checker whose sources answer with `answer`, and the name and time of each request. */
-function createChecker(answer: (name: string, scope: Scope) => Promise<void>, lagMs = 0) {
+function createChecker(
+  answer: (name: string, scope: Scope) => Promise<void>,
+  lagMs = 0,
+  isMemberConnected = true,
+  load: MemberLoad = "normal",
+) {
   const [requests, startedAt, scope] = [[] as string[], Date.now(), new Scope()];
   const ask = (name: string, parent: Scope) => (requests.push(`${name} ${Date.now() - startedAt}`), answer(name, parent));
   const provider = { url: "provider" };
@@ -29,19 +37,90 @@ function createChecker(answer: (name: string, scope: Scope) => Promise<void>, la
     extendTimeout: (timeoutMs) => timeoutMs,
     getProvider: () => ({ ...provider, publicKey: "" }),
     listAggregators: () => ["first", "second"].map((url) => ({ url, publicKey: "" })),
+    isMemberConnected: () => isMemberConnected,
+    getMemberLoad: () => load,
+    getValidator: () => ({ url: "validator", publicKey: "" }),
     queryRelay: (parent, { url }) => ask(url, parent).then(() => lagMs),
     queryValidators: (parent) => ask("validators", parent),
   });
   return { checker, requests, scope, provider };
 }
 
+/** Omits the retries. */
+function listFirstRequests(requests: string[]): string[] {
+  const names = requests.map((request) => request.split(" ")[0]);
+  return requests.filter((_, index) => names.indexOf(names[index]) === index);
+}
+
 test("a silent provider sends a waiting call to the aggregators, and only then to the validators", (context) =>
   runInVirtualTime(context, async () => {
     const { checker, requests, scope } = createChecker((name, parent) => parent.sleep(name === "validators" ? 10 : EPOCH_MS));
+    context.mock.method(Math, "random", () => 0);
     checker.prefetch();
     await sleep(3000);
     await checker.waitUntilRecent(scope);
-    assert.deepEqual(requests, ["provider 0", "first 3750", "second 5250", "validators 6750"]);
+    assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3750", "second 5750", "validator 7750", "validators 9750"]);
+  }));
+
+test("a short outage of the provider or the ledger causes no dial while the status is valid", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const error of [NOT_SIGNED, new StatusError(429, "", ""), new TallyrodError("unavailable", "connection refused")]) {
+      let outageEndsAt = 0;
+      const { checker, requests } = createChecker(() => (Date.now() < outageEndsAt ? Promise.reject(error) : Promise.resolve()), 0, false);
+      await checker.check(true);
+      await sleep(2000);
+      outageEndsAt = Date.now() + 2000;
+      await checker.check(false);
+      assert.deepEqual(listFirstRequests(requests), ["provider 0"]);
+    }
+  }));
+
+test("overloaded aggregators get no check while the status is valid", (context) =>
+  runInVirtualTime(context, async () => {
+    const answer = () => (requests.length === 1 ? Promise.resolve() : Promise.reject(new StatusError(503, "", "")));
+    const { checker, requests, scope } = createChecker(answer, 0, true, "overloaded");
+    for (let second = 0; second < 30; second++) {
+      await Promise.all([checker.check(true).catch(() => undefined), checker.waitUntilRecent(scope)]);
+      await sleep(1000);
+    }
+    assert.deepEqual(requests, ["provider 0", "provider 1000", "provider 11000", "provider 21000"]);
+    assert.ok(checker.isExpired);
+    await assert.rejects(checker.check(true));
+    assert.equal(listFirstRequests(requests).length, 5);
+  }));
+
+test("a search with a valid status asks a quorum of validators only at the expiry", (context) =>
+  runInVirtualTime(context, async () => {
+    const answer = () => (requests.length === 1 ? Promise.resolve() : Promise.reject(new TallyrodError("unavailable", "refused")));
+    const { checker, requests } = createChecker(answer, 0, false);
+    await checker.check(true);
+    await sleep(2000);
+    await assert.rejects(checker.check(false));
+    assert.match(getElement(listFirstRequests(requests), -1), /^validators 300\d\d$/);
+  }));
+
+test("the monitor tells an overload from an outage and from one slow member", (context) =>
+  runInVirtualTime(context, async () => {
+    const monitor = new MemberMonitor((timeoutMs) => timeoutMs);
+    const [finishFirst, finishSecond] = [monitor.startRequest(), monitor.startRequest()];
+    await sleep(2500);
+    const loads = [monitor.load];
+    finishFirst(true);
+    loads.push(monitor.load);
+    monitor.startRequest()(true);
+    finishSecond(false);
+    assert.deepEqual([...loads, monitor.load], ["silent", "overloaded", "normal"]);
+  }));
+
+test("a new session reaches a validator within its first call, and an outage of all nodes backs off the dials", (context) =>
+  runInVirtualTime(context, async () => {
+    const { checker, requests } = createChecker(() => Promise.reject(new StatusError(503, "", "")), 0, false);
+    await assert.rejects(checker.check(false));
+    assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3000", "second 4500", "validator 6000", "validators 7500"]);
+    await sleep(EPOCH_MS / 4);
+    requests.length = 0;
+    await assert.rejects(checker.check(false));
+    assert.deepEqual(requests, ["provider 15000"]);
   }));
 
 test("a provider's stall of under 3 s sends no check after a failure to other nodes", (context) =>
@@ -106,7 +185,7 @@ test("a status from before the device slept releases no call", (context) =>
     const getTimerTime = Date.now.bind(Date);
     context.mock.method(Date, "now", () => getTimerTime() + EPOCH_MS); // Timers stop while a device sleeps.
     await checker.waitUntilRecent(scope);
-    assert.match(getElement(requests, -1), /^validators/);
+    assert.match(getElement(requests, -1), /^first/); // Each request has its own nonce.
   }));
 
 test("an outage of the ledger costs the aggregators one request in an epoch", (context) =>

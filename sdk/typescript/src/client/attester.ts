@@ -5,7 +5,7 @@ import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import { type Endpoint, selectGroup } from "../protocol/configuration.js";
 import type { Changes } from "../store/store.js";
-import type { Confirmer } from "./confirmer.js";
+import { type Confirmer, hasOpenReport } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
@@ -29,8 +29,10 @@ const MAX_SEALED_ATTESTATIONS = 64;
 const MAX_COMPACT_VIEWS = 2;
 /** 1.9 s of a 30 s epoch: the timeout of the proof that links views. */
 const LINK_FRACTION = 1 / 16;
+/** So many deliveries leave the ledger to the next, about an epoch after the first, however long the members feign an overload. */
+const MAX_PROTECTED_DELIVERIES = 2;
 const SCHEDULE_KEY = "schedule";
-/** With the signature of a sealed attestation: its delivery has ended with {@link Delivery.isMatched}. */
+/** With the signature of a sealed attestation: its delivery has ended with {@link Delivery.isRedundant}. */
 const MATCHED_PREFIX = "matched/";
 
 /** Signs sessions and delivers them, on request and on the SDK's schedule. */
@@ -45,6 +47,8 @@ export class Attester {
   readonly #reportedKeys = new BoundedMap<string, true>(MAX_SEALED_ATTESTATIONS);
   /** The keys under {@link MATCHED_PREFIX}. A blocked store must not delay a delivery, so they are read only once. */
   readonly #matchedKeys = new BoundedMap<string, true>(MAX_SEALED_ATTESTATIONS);
+  /** The number of this client's deliveries of each signature. */
+  readonly #deliveryCounts = new BoundedMap<string, number>(MAX_SEALED_ATTESTATIONS);
 
   constructor(
     private readonly context: Context,
@@ -89,14 +93,19 @@ export class Attester {
     return this.#attest(scope);
   }
 
-  /** A stored view that is neither confirmed nor pending, such as that of an earlier client, may have any age. */
+  /**
+   * A stored view that is neither confirmed nor pending, such as that of an earlier client, may have any age.
+   * A view of a protected session counts only after its report. A withholding leaves every session with one, and a confirmation usually ends it.
+   */
   #findUnconfirmedTime(): number {
     const { views, unlinkedViews, rejectedCount } = this.context.state.getLastWritten().session;
     const pending = this.confirmer.listViews();
     const hasUnknownView = views.some(
       ({ checkpoint }) => !this.confirmer.isConfirmed(checkpoint) && !pending.some(({ extension }) => extension.size >= checkpoint.size),
     );
-    return hasUnknownView || unlinkedViews.length > 0 || rejectedCount > 0 ? 0 : Math.min(...pending.map(({ receivedAt }) => receivedAt));
+    const isProtected = this.confirmer.isProtected([]);
+    const counted = pending.filter((view) => !isProtected || (view.step === "ended" && !hasOpenReport(view)));
+    return hasUnknownView || unlinkedViews.length > 0 || rejectedCount > 0 ? 0 : Math.min(...counted.map(({ receivedAt }) => receivedAt));
   }
 
   /** Waits for a random time after the boundary, but only while the session has one view, which is confirmed. */
@@ -152,10 +161,25 @@ export class Attester {
     // Each group's newest matched attestation is the probe of the others. Every session in an outage would otherwise send the whole outbox.
     const probes = new Map<Endpoint[] | false, Delivery>();
     const starters = due.map((sealed) => {
-      const { log, client, signature } = sealed.attestation;
-      const delivery = new Delivery(this.context, scope, sealed, isScheduled, earlier.includes(sealed), this.confirmer.isReported);
-      const group =
-        this.#matchedKeys.has(MATCHED_PREFIX + signature) && log === network.log.id && selectGroup(network.configuration, client);
+      const { log, client, signature, views, rejectedCount } = sealed.attestation;
+      const isMatched = this.#matchedKeys.has(MATCHED_PREFIX + signature);
+      const isConfirmed =
+        rejectedCount === 0 && !state.getLastWritten().session.violation && views.every((view) => this.confirmer.isConfirmed(view));
+      const isDeferrable = (isMatched || isConfirmed) && log === network.log.id && !network.isRetired;
+      const deliveryCount = this.#deliveryCounts.get(signature) ?? 0;
+      this.#deliveryCounts.set(signature, deliveryCount + 1);
+      const isProtected = deliveryCount < MAX_PROTECTED_DELIVERIES && rejectedCount === 0 && this.confirmer.isProtected(views);
+      const delivery = new Delivery(
+        this.context,
+        scope,
+        sealed,
+        isScheduled,
+        earlier.includes(sealed),
+        this.confirmer.isReported,
+        isDeferrable,
+        isProtected,
+      );
+      const group = isMatched && log === network.log.id && selectGroup(network.configuration, client);
       if (group) probes.set(group, delivery);
       return () => this.#deliver(sealed, delivery, probes.get(group), waitForStore);
     });
@@ -193,7 +217,7 @@ export class Attester {
     if (result || delivery.isObsolete) await waitForStore(this.#recordDelivery(sealed, delivery, result));
     if (delivery.hasUnmatchedView && !delivery.isMatched) this.#setMatched(sealed, false);
     if (result?.epoch !== undefined) return result;
-    if (delivery.isMatched) this.#setMatched(sealed, true);
+    if (delivery.isRedundant) this.#setMatched(sealed, true);
     problem ??= `no aggregator quorum (${describeError(delivery.quorumError)}); a validator accepted it, but no final block holds it`;
     throw new NotCoveredError("not_covered", !delivery.isObsolete && !this.context.state.store.isVolatile, problem);
   }

@@ -49,6 +49,8 @@ export interface PendingView {
   isAwaited: boolean;
   /** A call under the policy "require" waits for it. */
   isRequired?: boolean;
+  /** A call under another policy has received it, or a view that it stands for. */
+  isExposed?: boolean;
   /** The latest ones. Together they have the receipts that no earlier one has delivered. */
   reports?: Report[];
   error?: TallyrodError | undefined;
@@ -75,7 +77,8 @@ function dropReports(view: PendingView): void {
 /** Returns the time by which `view` is reported even if no call waits for it. */
 const getRelayDeadline = ({ receivedAt }: PendingView) => receivedAt + REPORT_DELAY_MS + MAX_JITTER_MS;
 
-const hasOpenReport = ({ reports }: PendingView) => reports?.some(({ isOpen }) => isOpen);
+/** Reports whether a report of the view still goes to a member. */
+export const hasOpenReport = ({ reports }: PendingView) => reports?.some(({ isOpen }) => isOpen);
 
 /** Takes each unconfirmed view to the provider, the aggregators and the validators, until one of them decides it. */
 export class Confirmer {
@@ -112,6 +115,15 @@ export class Confirmer {
     return this.#views.filter(({ log, step }) => log === this.context.network.log.id && step !== "confirmed");
   }
 
+  /** Reports whether no unconfirmed result has reached the application: only calls under "require" have pending views, and those cover the unconfirmed of `heads`. */
+  isProtected(heads: TreeHead[]): boolean {
+    const pending = this.listViews();
+    return (
+      pending.every(({ isExposed }) => !isExposed) &&
+      heads.every((head) => this.isConfirmed(head) || pending.some(({ extension }) => extension.root === head.root))
+    );
+  }
+
   /** Whether the client can keep the receipts of another unconfirmed response. */
   get hasReceiptCapacity(): boolean {
     return this.listViews().reduce((count, { receipts }) => count + receipts.length, 0) < MAX_KEPT_RECEIPTS;
@@ -141,6 +153,7 @@ export class Confirmer {
       ...view,
       receipts,
       extension: view.checkpoint,
+      isExposed: !view.isRequired || replaced.some(({ isExposed }) => isExposed),
       receivedAt: Math.min(performance.now(), ...replaced.map(({ receivedAt }) => receivedAt)),
       step: view.isAwaited || hasAskedProvider ? "provider" : "idle",
       providerAt:

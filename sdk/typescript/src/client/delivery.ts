@@ -18,6 +18,7 @@ import { SeedKey } from "../protocol/signature.js";
 import type { Context } from "./context.js";
 import { RECONFIGURED, RELAY_TIMEOUT_MS, retryIfReconfigured } from "./network.js";
 import { ProgressFollower } from "./progress.js";
+import { runRelayedCall } from "./relayed-call.js";
 import type { AttestationResult } from "./results.js";
 import { fetchBoundary } from "./schedule.js";
 import { Coverage, deriveAttestationKey, getCoverageKey, listReceiptKeys, type SealedAttestation, StoredReceipt } from "./session.js";
@@ -41,7 +42,7 @@ function areAllMatched({ statuses }: Acknowledgment): boolean {
   return statuses.every((status) => status === "matched");
 }
 
-/** Hands one attestation to the audit: through the provider, to its aggregators, or else straight to the ledger. */
+/** Hands one attestation to the audit: through a relay, to its aggregators, or else straight to the ledger. */
 export class Delivery {
   /** 2f + 1 verified acknowledgments, ascending by epoch, or none. */
   acknowledgments: Acknowledgment[] = [];
@@ -55,6 +56,10 @@ export class Delivery {
   isMatched = false;
   /** An aggregator has acknowledged a view that its log lacks. */
   hasUnmatchedView = false;
+  /** A relay has been overloaded or has lacked a quorum. */
+  #hasBusyRelay = false;
+  /** No member has answered, because they are overloaded. */
+  #hasOverload = false;
   #collection: Promise<Acknowledgment[]> | undefined;
   #storedCoverage: Uint8Array | undefined;
   readonly #attestation: Attestation;
@@ -70,8 +75,17 @@ export class Delivery {
     private readonly precedesNew = false,
     /** Reports whether f + 1 aggregators keep the receipt with a key of the store. */
     private readonly isReported: (storeKey: string) => boolean = () => false,
+    /** An honest member has every view in its log, as a confirmation or an earlier delivery has shown, and that log runs. */
+    private readonly isDeferrable = false,
+    /** No unconfirmed result has reached the application, and this is one of the attestation's first deliveries. */
+    private readonly isProtected = false,
   ) {
     this.#attestation = sealed.attestation;
+  }
+
+  /** The ledger would give the audit no new view. */
+  get isRedundant(): boolean {
+    return this.isMatched || (this.isDeferrable && !this.hasUnmatchedView);
   }
 
   /**
@@ -90,14 +104,24 @@ export class Delivery {
       return { ...result, direct: false, epoch: getElement(this.acknowledgments, -1).epoch };
     } catch (quorumError) {
       this.quorumError = quorumError;
-      if (!(await isFulfilled(probe.#collectOnce()))) [this.isMatched, this.hasUnmatchedView] = [probe.isMatched, probe.hasUnmatchedView];
+      if (!(await isFulfilled(probe.#collectOnce())))
+        [this.isMatched, this.hasUnmatchedView, this.#hasBusyRelay, this.#hasOverload] = [
+          probe.isMatched,
+          probe.hasUnmatchedView,
+          probe.#hasBusyRelay,
+          probe.#hasOverload,
+        ];
       if (this.#storedCoverage) {
         const coverage = decode(Coverage, this.#storedCoverage);
         if (coverage.direct) await isFulfilled(this.#findCoveringEpoch()); // a consistent epoch needs no receipts
         return { ...result, ...coverage };
       }
       // In an outage of the aggregators, every session's retries would saturate the validators and fill the direct lane, which victims need.
-      if (this.isMatched && this.isScheduled && this.#attestation.log === this.context.network.log.id)
+      // A busy relay shows such an outage to a closing session too. A provider that feigns one withholds no view from the audit.
+      // Overloaded members leave every session with an unconfirmed view, so they also postpone the post of a protected one.
+      const isOutageShared = (this.isRedundant && (this.#hasBusyRelay || this.#hasOverload)) || (this.isProtected && this.#hasOverload);
+      const { log, isRetired } = this.context.network;
+      if (((this.isMatched && this.isScheduled) || (isOutageShared && !isRetired)) && this.#attestation.log === log.id)
         throw new TallyrodError("unavailable", `no aggregator quorum (${describeError(quorumError)})`, { cause: quorumError });
       return { ...result, direct: true, epoch: await this.#deliverDirectly() };
     } finally {
@@ -106,26 +130,36 @@ export class Delivery {
   }
 
   #collectOnce(): Promise<Acknowledgment[]> {
-    return (this.#collection ??= this.#collectFromRelay()
-      .catch(() => undefined)
-      .then((relayed) => relayed ?? retryIfReconfigured(() => this.#collectFromConfigurations())));
+    const { network } = this.context;
+    const { ledger } = network.genesis;
+    const askMembers = (scope: Scope) => retryIfReconfigured(() => this.#collectFromConfigurations(scope));
+    return (this.#collection ??=
+      this.#attestation.log !== network.log.id
+        ? askMembers(this.scope)
+        : runRelayedCall(network, this.scope, {
+            route: "/v1/relay/attest",
+            request: encode(Attestation, this.#attestation),
+            providerTimeoutMs: Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4),
+            directTimeoutMs: QUORUM_TIMEOUT_MS,
+            isDeferrable: this.isDeferrable,
+            onBusyRelay: () => (this.#hasBusyRelay = true),
+            onOverload: () => (this.#hasOverload = true),
+            parse: (response, scope) => this.#parseRelayed(response, scope),
+            askMembers,
+          }));
   }
 
   /** Counts only the acknowledgments that match every view, unless a report has delivered the receipts, which the aggregators otherwise need. */
-  async #collectFromRelay(): Promise<Acknowledgment[] | undefined> {
+  async #parseRelayed(response: Uint8Array, scope: Scope): Promise<Acknowledgment[]> {
     const { network } = this.context;
-    const { ledger } = network.genesis;
-    if (this.#attestation.log !== network.log.id) return undefined;
-    const timeoutMs = Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4);
-    const response = await network.callRelay(this.scope, "/v1/relay/attest", encode(Attestation, this.#attestation), timeoutMs);
-    await network.waitForRecentStatus(this.scope);
+    await network.waitForRecentStatus(scope);
     // In the window that starts a configuration's first epoch, the replaced group still acknowledges for the previous one.
     const configurations = network.listTrustedConfigurations(this.#attestation.log);
     for (const [index, configuration] of configurations.entries()) {
       const selected = await this.#selectRelayed(response, configuration, configurations[index + 1]);
       if (selected) return selected;
     }
-    return undefined;
+    throw new Error("the relayed acknowledgments have no quorum");
   }
 
   async #selectRelayed(
@@ -156,12 +190,12 @@ export class Delivery {
     const selected = selectEarliest([...valid.values()], getQuorum(group));
     const isCovered =
       hasQuorumWithoutOutlier(selected, getQuorum(group)) && getElement(selected, -1).epoch < (successor?.firstEpoch ?? Infinity);
-    this.hasDeliveredReceipts = isCovered;
+    this.hasDeliveredReceipts ||= isCovered;
     return isCovered ? selected : undefined;
   }
 
   /** Returns the acknowledgments of the group that audits the last one's epoch. */
-  async #collectFromConfigurations(): Promise<Acknowledgment[]> {
+  async #collectFromConfigurations(scope: Scope): Promise<Acknowledgment[]> {
     const { network } = this.context;
     const known = network.configurations;
     // The window of the previous epoch may be open. Afterwards its replaced members refuse, so they get no retries.
@@ -172,13 +206,13 @@ export class Delivery {
       try {
         const group = selectGroup(configuration, this.#attestation.client);
         const isReplaced = configuration.sequence < (inForce?.sequence ?? 0);
-        const acknowledgments = await this.#collectFromGroup(group, getElement(configurations, -1).sequence, isReplaced);
-        await network.waitForRecentStatus(this.scope);
+        const acknowledgments = await this.#collectFromGroup(scope, group, getElement(configurations, -1).sequence, isReplaced);
+        await network.waitForRecentStatus(scope);
         if (network.listTrustedConfigurations(this.#attestation.log)[0] !== configurations[0]) throw RECONFIGURED;
         if (!successor || getElement(acknowledgments, -1).epoch < successor.firstEpoch) return acknowledgments;
       } catch (error) {
         // Replaced aggregators may also refuse at once.
-        if (!successor && hasCode(error, "refused")) await isFulfilled(this.scope.wait(network.checkStatus()));
+        if (!successor && hasCode(error, "refused")) await isFulfilled(scope.wait(network.checkStatus()));
         if (error === RECONFIGURED || network.configurations !== known) throw RECONFIGURED;
         if (!successor) throw error;
       }
@@ -186,7 +220,7 @@ export class Delivery {
     throw new TallyrodError("unavailable", `log ${this.#attestation.log} is no longer audited`);
   }
 
-  async #collectFromGroup(group: Endpoint[], knownSequence: number, isReplaced: boolean): Promise<Acknowledgment[]> {
+  async #collectFromGroup(parent: Scope, group: Endpoint[], knownSequence: number, isReplaced: boolean): Promise<Acknowledgment[]> {
     const { network } = this.context;
     const { nodes } = network;
     const quorum = getQuorum(group);
@@ -206,7 +240,7 @@ export class Delivery {
       return acknowledgment;
     };
     const call = {
-      endpoints: nodes.orderEndpoints(group),
+      endpoints: network.listMembers(group),
       neededCount: quorum,
       maxHedgeDelayMs: QUORUM_TIMEOUT_MS / 3,
       route: "/v1/attest",
@@ -220,13 +254,10 @@ export class Delivery {
       network.watchConfigurations(scope, QUORUM_TIMEOUT_MS / 2);
       return nodes.callMany(scope, call);
     };
-    const selected = selectEarliest(await this.scope.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }), quorum);
+    const selected = selectEarliest(await parent.run(collect, { timeoutMs: QUORUM_TIMEOUT_MS }), quorum);
     const { epoch } = getElement(selected, -1);
     // The median alone is no bound, because members repeat their old epoch for a retried attestation.
-    if (
-      epoch > getElement(selected, quorum >> 1).epoch + 1 &&
-      epoch > (await fetchBoundary({ ...this.context, scope: this.scope })).epoch + 1
-    )
+    if (epoch > getElement(selected, quorum >> 1).epoch + 1 && epoch > (await fetchBoundary({ ...this.context, scope: parent })).epoch + 1)
       throw new TallyrodError("unavailable", `an aggregator names the future epoch ${epoch}`);
     return selected;
   }
@@ -262,14 +293,14 @@ export class Delivery {
     const epoch = await this.#findCoveringEpoch().catch(() => undefined);
     if (epoch !== undefined) return epoch;
     if (this.isObsolete) throw new TallyrodError("unavailable", `the contract no longer audits log ${this.#attestation.log}`);
-    if (this.isMatched && this.precedesNew) throw this.quorumError;
+    if (this.isRedundant && this.precedesNew) throw this.quorumError;
     const request = sealDirectAttestation(network.genesis.id, this.#attestation, this.#getKey());
     try {
       await network.callValidators(this.scope, {
         route: "/v1/submit",
         request,
         parse: () => undefined,
-        ...(this.isMatched && { neededCount: 1 }),
+        ...(this.isRedundant && { neededCount: 1 }),
       });
     } catch (error) {
       if (this.sealed.isPosted) return undefined;

@@ -25,6 +25,7 @@ import {
 } from "../protocol/status.js";
 import { MAX_EDGES, type NodeCall, type Nodes, type Provider } from "../routing/nodes.js";
 import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
+import { MemberMonitor } from "./member-load.js";
 import { NOT_SIGNED, REFUSED, StatusChecker } from "./status-checker.js";
 
 /** Bounds one call to the validators. */
@@ -99,6 +100,7 @@ export class Network {
   #unverifiedEpochs = 0;
   /** The latest configuration whose aggregators the validators have shown to this client. Those of a later one may come from the provider. */
   #checkedSequence = 0;
+  readonly memberMonitor: MemberMonitor;
   readonly #statusChecker: StatusChecker;
   readonly #relayStatus: () => Promise<void>;
   /** Reads the final contract state and adopts its configurations and progress. Calls within two blocks share one result. */
@@ -118,16 +120,22 @@ export class Network {
     this.log = new Log(genesis.log.descriptor);
     const lifetimeMs = REFRESH_INTERVAL_BLOCKS * genesis.ledger.blockIntervalMs;
     this.refreshState = shareCall(() => this.#fetchState(), lifetimeMs);
+    const extendTimeout = (timeoutMs: number) => nodes.roundTrip.extendTimeout(timeoutMs);
+    this.memberMonitor = new MemberMonitor(extendTimeout);
+    nodes.onRequest = ({ url }, route) =>
+      /report|relay/.test(route) && this.getCosigners().group.some((member) => member.url === url)
+        ? this.memberMonitor.startRequest()
+        : undefined;
     this.#statusChecker = new StatusChecker({
       scope,
       epochMs: this.epochMs,
       reuseMs: lifetimeMs,
-      extendTimeout: (timeoutMs) => nodes.roundTrip.extendTimeout(timeoutMs),
+      extendTimeout,
+      getMemberLoad: () => this.memberMonitor.load,
       getProvider: () => nodes.getCurrentServer(this.provider),
-      listAggregators: () => {
-        const { group, quorum } = this.getCosigners();
-        return nodes.orderEndpoints(group).slice(0, group.length - quorum + 1);
-      },
+      listAggregators: () => this.listWitnesses(),
+      isMemberConnected: () => this.isMemberConnected,
+      getValidator: () => getElement(nodes.orderEndpoints(genesis.validators), 0),
       queryRelay: (parent, relay, nonce) => this.#fetchFreshStatus(parent, relay, nonce),
       queryValidators: (parent, timeoutMs) => this.#fetchStatusProofs(parent, timeoutMs),
     });
@@ -264,6 +272,23 @@ export class Network {
   listAggregators(logId: Hex): Endpoint[] {
     const members = this.listConfigurations(logId).flatMap(({ aggregatorGroups }) => this.nodes.orderEndpoints(aggregatorGroups.flat()));
     return [...new Map(members.map((member) => [member.publicKey, member])).values()];
+  }
+
+  /** Returns `group` in the order in which a session asks it. Connected members come first, so that all its requests share one connection. */
+  listMembers(group: Endpoint[]): Endpoint[] {
+    const { nodes } = this;
+    return nodes.orderEndpoints(group).sort((first, second) => Number(nodes.isConnected(second)) - Number(nodes.isConnected(first)));
+  }
+
+  /** Returns the first f + 1 members of group 0, which include an honest one. */
+  listWitnesses(): Endpoint[] {
+    const { group, quorum } = this.getCosigners();
+    return this.listMembers(group).slice(0, group.length - quorum + 1);
+  }
+
+  /** Whether the first of {@link listWitnesses} needs no dial. */
+  get isMemberConnected(): boolean {
+    return this.getCosigners().group.some((member) => this.nodes.isConnected(member));
   }
 
   /** Returns group 0 of the configuration in force. */

@@ -6,6 +6,7 @@ import { Cosigners, RelayedBoundaries } from "../protocol/confirmation.js";
 import type { Genesis } from "../protocol/genesis.js";
 import type { Context } from "./context.js";
 import { RELAY_TIMEOUT_MS } from "./network.js";
+import { runRelayedCall } from "./relayed-call.js";
 
 // The schedule is in fractions of an epoch. The comments give the times for a 30 s epoch.
 /** 1.9 s: from the first unconfirmed operation to the boundary query, and the query's timeout. */
@@ -62,30 +63,35 @@ export function estimateBoundary(last: Boundary | undefined, now: number, epochM
   return now > last.endsAt ? { epoch: last.epoch + 1, endsAt: last.endsAt + epochMs } : last;
 }
 
-/** Returns the answers of 2f + 1 aggregators, through the provider or else from themselves. */
-async function fetchAnswers({ network, scope }: Context): Promise<(EpochResponse & Boundary)[]> {
+/** Returns the answers of 2f + 1 aggregators, through a relay or else from themselves. */
+function fetchAnswers({ network, scope }: Context): Promise<(EpochResponse & Boundary)[]> {
   const { nodes, epochMs } = network;
   const addEndTime = (answer: EpochResponse) => ({ ...answer, endsAt: performance.now() + Math.min(answer.msToBoundary, epochMs) });
-  try {
-    const nonce = generateRandomHex(32);
-    const timeoutMs = Math.min(RELAY_TIMEOUT_MS, epochMs * QUERY_FRACTION);
-    const response = await network.callRelay(scope, "/v1/relay/boundary", hexToBytes(nonce), timeoutMs);
-    const relayed = decode(RelayedBoundaries, response);
-    await network.resolveConfiguration(scope, getElement(relayed.boundaries, 0).boundary.configurationSequence);
-    const verifications = network
-      .listConfigurations(network.log.id)
-      .map((configuration) => new Cosigners(network.genesis.id, network.log, configuration).verifyBoundaries(nonce, relayed));
-    return (await Promise.any(verifications)).map(addEndTime);
-  } catch {
-    const cosigners = network.getCosigners();
-    const call = {
-      endpoints: nodes.orderEndpoints(cosigners.group),
-      neededCount: cosigners.quorum,
-      route: "/v1/epoch",
-      parse: (response: Uint8Array) => addEndTime(decode(EpochResponse, response)),
-    };
-    return scope.run((query) => nodes.callMany(query, call), { timeoutMs: nodes.roundTrip.extendTimeout(epochMs * QUERY_FRACTION) });
-  }
+  const [nonce, timeoutMs] = [generateRandomHex(32), epochMs * QUERY_FRACTION];
+  return runRelayedCall(network, scope, {
+    route: "/v1/relay/boundary",
+    request: hexToBytes(nonce),
+    providerTimeoutMs: Math.min(RELAY_TIMEOUT_MS, timeoutMs),
+    directTimeoutMs: timeoutMs,
+    parse: async (response, relayScope) => {
+      const relayed = decode(RelayedBoundaries, response);
+      await network.resolveConfiguration(relayScope, getElement(relayed.boundaries, 0).boundary.configurationSequence);
+      const verifications = network
+        .listConfigurations(network.log.id)
+        .map((configuration) => new Cosigners(network.genesis.id, network.log, configuration).verifyBoundaries(nonce, relayed));
+      return (await Promise.any(verifications)).map(addEndTime);
+    },
+    askMembers: (directScope) => {
+      const cosigners = network.getCosigners();
+      const call = {
+        endpoints: network.listMembers(cosigners.group),
+        neededCount: cosigners.quorum,
+        route: "/v1/epoch",
+        parse: (response: Uint8Array) => addEndTime(decode(EpochResponse, response)),
+      };
+      return directScope.run((query) => nodes.callMany(query, call), { timeoutMs: nodes.roundTrip.extendTimeout(timeoutMs) });
+    },
+  });
 }
 
 /** Returns the end of the epoch on the monotonic clock: the median of 2f + 1 aggregators, which a faulty one cannot move past a correct one's. */

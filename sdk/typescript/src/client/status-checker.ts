@@ -1,15 +1,36 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
-import { TallyrodError } from "../errors.js";
+import { hasCode, TallyrodError } from "../errors.js";
 import { generateRandomHex, type Hex } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
+import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
+import type { MemberLoad } from "./member-load.js";
 
 /** How long a call that has its response waits for the provider, besides the round trips. A relay answers within 600 ms. */
 const URGENT_HEDGE_DELAY_MS = 750;
-/** Bounds that time, and is the time for which an aggregator may be silent. */
+/**
+ * Bounds that time. It is also the turn of each later relay in a search for replaced nodes without
+ * a valid status: that must end within one call, because the process may not make another.
+ */
 const HEDGE_DELAY_MS = 1500;
-/** Applies to the provider otherwise, so that its stall does not move its sessions to the other nodes. */
+/** The provider's turn in that search. */
 const BACKGROUND_HEDGE_DELAY_MS = 3000;
+/** While the status is valid, the provider's turn outlasts a short stall of any role. A jitter is the largest random addition. */
+const VALID_HEDGE_DELAY_MS = 4000;
+const VALID_HEDGE_JITTER_MS = 2000;
+/** Otherwise the f + 1 aggregators share this, and a validator's relay has as long as one. If all are silent, a call still has time for the quorum. */
+const MEMBERS_DELAY_MS = 4000;
+const MEMBERS_JITTER_MS = 1000;
+/** A busy relay is asked again after one to two retry delays. Those double up to the maximum, from the minimum in an urgent check. */
+const MIN_RETRY_DELAY_MS = 250;
+const BACKGROUND_RETRY_DELAY_MS = 1000;
+const MAX_RETRY_DELAY_MS = 2000;
+/** While the members are overloaded, each retry has this delay, and each turn after the provider's one to two of this fraction of an epoch. */
+const OVERLOAD_RETRY_DELAY_MS = 6000;
+const OVERLOAD_TURN_FRACTION = 1 / 4;
+/** A deferred check is not repeated within this fraction of an epoch, unless the status expires. */
+const DEFERRAL_FRACTION = 1 / 3;
+const UNAVAILABLE_STATUS = 503;
 const VALIDATOR_TIMEOUT_MS = 2000;
 /** Bounds the age of a status that a relay has held back. */
 const RELAY_TIMEOUT_MS = 4000;
@@ -23,6 +44,15 @@ export const NOT_SIGNED = new Error("too few validators signed the log's status 
 /** The validators run, but are too overloaded to prove the status. Anyone can cause that, so it is no outage of the ledger. */
 export const REFUSED = new TallyrodError("unavailable", "the validators are too overloaded to prove the log's status");
 
+/** Ends a check that the provider has failed, if the status is still valid and the members are overloaded. It does not count either. */
+const DEFERRED = new TallyrodError("unavailable", "the provider relays no status, and the aggregators are slow");
+const RELAY_TIMEOUT = new TallyrodError("unavailable", "the relay has not answered in time");
+
+/** Reports whether a relay that has failed with `error` is reachable, and may answer a repeated request. */
+export function isRelayBusy(error: unknown): boolean {
+  return [OVERLOADED_STATUS, UNAVAILABLE_STATUS].includes(getHttpStatus(error));
+}
+
 /** The requests of a check. Each adopts the status that it proves, or fails. */
 export interface StatusSources {
   /** Ends when the client has closed. */
@@ -35,6 +65,11 @@ export interface StatusSources {
   getProvider: () => Endpoint;
   /** Returns enough aggregators to include an honest one. */
   listAggregators: () => Endpoint[];
+  /** Reports whether the first aggregator needs no dial. */
+  isMemberConnected: () => boolean;
+  getMemberLoad: () => MemberLoad;
+  /** Returns the validator that `queryValidators` asks first. Its relay costs one dial instead of a quorum's. */
+  getValidator: () => Endpoint;
   /** Returns the lag of the status in milliseconds. */
   queryRelay: (scope: Scope, relay: Endpoint, nonce: Hex) => Promise<number>;
   queryValidators: (scope: Scope, timeoutMs: number) => Promise<void>;
@@ -42,12 +77,21 @@ export interface StatusSources {
 
 /** One search for the log's final status. */
 class Check {
-  readonly nonce = generateRandomHex(32);
-  /** When the check failed, or else when it chose its nonce, because a relay can hold back a response. */
+  readonly jitter = Math.random();
+  /** When the check failed, or else when it sent the request that succeeded, because a relay can hold back a response. */
   resultAt = Date.now();
   isFinished = false;
   /** Until a caller waits, the check asks only the provider. */
   isAwaited = false;
+  /** A response waits for the check. */
+  isUrgent = false;
+  /** A response waits for the check or has made it a renewal. Otherwise it only searches for replaced nodes. */
+  isNeeded = false;
+  isDeferred = false;
+  /** Is called when a response needs the check. */
+  onNeeded: (() => void) | undefined;
+  /** The check searches for replaced nodes without a valid status. */
+  hasShortTurns = false;
   /** Is called when a caller no longer waits for the provider alone. */
   endProviderTurn: (() => void) | undefined;
   /** Repeats the request if the client has moved to another edge or server. */
@@ -59,7 +103,13 @@ class Check {
     runDetached(this.result);
   }
 
-  waitForResult(hedgeDelayMs: number): Promise<void> {
+  markNeeded(): this {
+    this.onNeeded?.();
+    this.isNeeded = true;
+    return this;
+  }
+
+  waitForResult(hedgeDelayMs = VALID_HEDGE_DELAY_MS + this.jitter * VALID_HEDGE_JITTER_MS): Promise<void> {
     this.isAwaited = true;
     this.followProvider?.();
     const timer = setTimeout(() => this.endProviderTurn?.(), hedgeDelayMs);
@@ -71,8 +121,9 @@ class Check {
 const getAgeMs = (time: number) => Math.abs(Date.now() - time);
 
 /**
- * Decides when the client checks the log's final status, and whom it asks: its provider, then aggregators, and last the validators.
- * Relays cannot forge or replay an answer, so they can only delay a check.
+ * Decides when the client checks the log's final status, and whom it asks: its provider, then f + 1 aggregators, one validator's
+ * relay, and last a quorum of validators. Relays cannot forge or replay an answer, so they can only delay a check.
+ * Each further source costs a handshake, so a relay that is busy keeps its turn and is asked again, until any source has answered.
  */
 export class StatusChecker {
   #latest: Check | undefined;
@@ -82,6 +133,9 @@ export class StatusChecker {
   #validityMs = 0;
   /** When an aggregator last answered that the validators do not sign. */
   #outageReportedAt = -Infinity;
+  /** After every source has failed, a check that is not urgent asks only the provider for `#backoffMs`. */
+  #backoffStartedAt = 0;
+  #backoffMs = 0;
 
   constructor(private readonly sources: StatusSources) {}
 
@@ -97,8 +151,14 @@ export class StatusChecker {
 
   /** Returns the result of the running check, of one that has just finished, or else of a new one. `isUrgent` says that a response waits for it. */
   check(isUrgent: boolean): Promise<void> {
-    const urgentDelayMs = Math.min(this.sources.extendTimeout(URGENT_HEDGE_DELAY_MS), HEDGE_DELAY_MS);
-    return this.#startCheck().waitForResult(isUrgent ? urgentDelayMs : BACKGROUND_HEDGE_DELAY_MS);
+    const check = this.#startCheck();
+    check.isUrgent ||= isUrgent;
+    if (isUrgent) return check.markNeeded().waitForResult(Math.min(this.sources.extendTimeout(URGENT_HEDGE_DELAY_MS), HEDGE_DELAY_MS));
+    // In an outage of all nodes, the dials of every session would await their return.
+    if (getAgeMs(this.#backoffStartedAt) < this.#backoffMs) return check.result;
+    if (!this.isExpired) return check.waitForResult();
+    check.hasShortTurns ||= !check.isUrgent;
+    return check.waitForResult(BACKGROUND_HEDGE_DELAY_MS);
   }
 
   /** Keeps the latest result from being reused, because a later status is known to exist. */
@@ -113,8 +173,8 @@ export class StatusChecker {
    */
   async waitUntilRecent(scope: Scope): Promise<void> {
     if (getAgeMs(this.#checkedAt) < this.#renewalFraction * this.#validityMs) return;
-    const renewal = this.check(this.isExpired).catch((error: unknown) => {
-      if (error === REFUSED) throw REFUSED;
+    const renewal = (this.isExpired ? this.check(true) : this.#startCheck().markNeeded().waitForResult()).catch((error: unknown) => {
+      if (error === REFUSED || error === DEFERRED) throw error as Error;
       [this.#checkedAt, this.#renewalFraction, this.#validityMs] = [Date.now(), FAILED_RENEWAL_FRACTION, this.sources.epochMs];
     });
     runDetached(renewal);
@@ -123,62 +183,112 @@ export class StatusChecker {
 
   #startCheck(): Check {
     const latest = this.#latest;
-    if (latest && (!latest.isFinished || getAgeMs(latest.resultAt) < this.sources.reuseMs)) return latest;
+    const reuseMs = !latest?.isDeferred ? this.sources.reuseMs : this.isExpired ? 0 : this.sources.epochMs * DEFERRAL_FRACTION;
+    if (latest && (!latest.isFinished || getAgeMs(latest.resultAt) < reuseMs)) return latest;
     return (this.#latest = new Check((check) => this.sources.scope.run((scope) => this.#runCheck(scope, check))));
   }
 
   async #runCheck(scope: Scope, check: Check): Promise<void> {
     const { sources } = this;
-    let validityMs = sources.epochMs;
-    const askRelay = async (relay: Endpoint) => {
-      const lagMs = await scope.run((request) => sources.queryRelay(request, relay, check.nonce), { timeoutMs: RELAY_TIMEOUT_MS });
+    const { epochMs } = sources;
+    let [validityMs, notSignedCount] = [epochMs, 0];
+    let markProven: (isProven: true) => void;
+    let endTurn: (isProven: false) => void;
+    const proven = new Promise<true>((resolve) => (markProven = resolve));
+    /** The first request to each relay. Retries do not prolong a check that has failed. */
+    const requests: Promise<void>[] = [];
+    const sendRequest = async (relay: Endpoint) => {
+      // Each request has its own nonce. With that of the check's start, a late source would prove an old status.
+      const sentAt = Date.now();
+      const query = (request: Scope) =>
+        sources.queryRelay(request, relay, generateRandomHex(32)).catch((error: unknown) => {
+          throw request.signal.aborted ? RELAY_TIMEOUT : error;
+        });
+      const lagMs = await scope.run(query, { timeoutMs: RELAY_TIMEOUT_MS });
       // Timeouts stop while a device sleeps, so a relay can deliver a status from before a sleep of any duration.
-      if (getAgeMs(check.resultAt) >= sources.epochMs - lagMs) throw new Error("the relayed status is over an epoch old");
-      validityMs = sources.epochMs - lagMs;
+      if (getAgeMs(sentAt) >= epochMs - lagMs) throw new Error("the relayed status is over an epoch old");
+      [check.resultAt, validityMs] = [sentAt, epochMs - lagMs];
+      markProven(true);
     };
+    const isOverloaded = () => sources.getMemberLoad() === "overloaded";
+    // In an outage of all nodes every session searches for replaced ones, so it reaches one validator at a random time, and a quorum only at the expiry.
+    const isDeferrable = () => !check.isNeeded && !this.isExpired;
+    const mayAnswerLater = (error: unknown, isProvider: boolean) => {
+      // The provider may be restarting, and an overloaded member drops packets.
+      const mayReturn = hasCode(error, "unavailable") && (isProvider ? !check.isUrgent && !this.isExpired : isOverloaded());
+      if (error !== NOT_SIGNED) return mayReturn || error === RELAY_TIMEOUT || isRelayBusy(error);
+      // One such answer may come from a relay that is short of CPU.
+      if (++notSignedCount === 1 || isProvider || isDeferrable()) return true;
+      this.#outageReportedAt = Date.now();
+      return false;
+    };
+    /** Asks `relay`, or else the provider. `isLate` selects the last aggregator and the validator. */
+    const askRelay = (relay?: Endpoint, isLate = false) => {
+      const send = () => sendRequest(relay ?? sources.getProvider());
+      const first = send();
+      requests.push(first);
+      const repeatAfterFailure = (request: Promise<void>, delayMs: number): Promise<void> =>
+        request.catch(async (error: unknown) => {
+          const isRepeated = check.isAwaited && mayAnswerLater(error, !relay);
+          const keepsTurn = isRepeated
+            ? relay || !(sources.isMemberConnected() || isOverloaded())
+            : isLate && isDeferrable() && hasCode(error, "unavailable");
+          if (first === requests.at(-1) && !keepsTurn) endTurn(false);
+          if (!isRepeated) return;
+          if (!check.isUrgent) delayMs = Math.max(delayMs, BACKGROUND_RETRY_DELAY_MS);
+          await scope.sleep((1 + check.jitter) * (isOverloaded() ? OVERLOAD_RETRY_DELAY_MS : delayMs));
+          return repeatAfterFailure(send(), Math.min(2 * delayMs, MAX_RETRY_DELAY_MS));
+        });
+      runDetached(repeatAfterFailure(first, MIN_RETRY_DELAY_MS));
+    };
+    const runTurn = (relay?: Endpoint, isLate?: boolean, turnMs = 0, spareMs = 0) =>
+      scope.run((turn) => {
+        const ended = new Promise<false>((resolve) => (endTurn = resolve));
+        const endAfter = (delayMs: number) => runDetached(turn.sleep(delayMs).then(() => endTurn(false)));
+        if (relay) endAfter(turnMs + spareMs);
+        check.onNeeded = () => relay && !check.isNeeded && endAfter(turnMs);
+        askRelay(relay, isLate);
+        return turn.wait(Promise.race([proven, ended]));
+      });
+
     const provider = sources.getProvider();
-    const first = askRelay(provider);
-    const requests = [first];
-    let isProven = await new Promise<boolean>((resolve) => {
-      const watchRequest = (request: Promise<void>) =>
-        void request.then(
-          () => resolve(true),
-          () => request === requests.at(-1) && resolve(false),
-        );
-      watchRequest(first);
-      check.endProviderTurn = () => resolve(false);
-      check.followProvider = () => {
-        if (requests.length > 1 || sources.getProvider().url === provider.url) return;
-        const repeated = askRelay(sources.getProvider());
-        requests.push(repeated);
-        watchRequest(repeated);
-      };
-    });
-    check.followProvider = undefined;
+    check.endProviderTurn = () => endTurn(false);
+    check.followProvider = () => {
+      if (requests.length === 1 && sources.getProvider().url !== provider.url) askRelay();
+    };
+    let isProven = await runTurn();
+    check.endProviderTurn = check.followProvider = undefined;
     if (!isProven && !check.isAwaited) {
       this.#latest = undefined; // The next check asks the replica that has answered the call.
-      return first;
+      return requests[0];
     }
-    for (const aggregator of sources.listAggregators()) {
-      // Checks are frequent in an outage of the ledger, so they skip the aggregators for an epoch after one has reported it.
-      if (isProven || getAgeMs(this.#outageReportedAt) < sources.epochMs) break;
-      const request = askRelay(aggregator).catch((error: unknown) => {
-        if (error === NOT_SIGNED) this.#outageReportedAt = Date.now();
-        throw error;
-      });
-      requests.push(request);
-      runDetached(request); // A canceled scope does not observe it.
-      isProven = await scope.run((wait) =>
-        Promise.race([isFulfilled(request), isFulfilled(Promise.any(requests)), wait.sleep(HEDGE_DELAY_MS).then(() => false)]),
-      );
+    const load = sources.getMemberLoad();
+    if (!isProven && load === "overloaded" && !this.isExpired) {
+      [check.isDeferred, check.resultAt] = [true, Date.now()];
+      throw DEFERRED;
+    }
+    const relays = [...sources.listAggregators(), sources.getValidator()];
+    let turnMs = (MEMBERS_DELAY_MS + check.jitter * MEMBERS_JITTER_MS) / (relays.length - 1);
+    if (load === "overloaded") turnMs = (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs;
+    else if (check.hasShortTurns || (load === "silent" && this.isExpired)) turnMs = HEDGE_DELAY_MS;
+    for (const [index, relay] of relays.entries()) {
+      // Checks are frequent in an outage of the ledger, so they skip the relays for an epoch after one has reported it.
+      if (isProven || getAgeMs(this.#outageReportedAt) < epochMs) break;
+      // Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
+      const [laterCount, remainingMs] = [relays.length - 1 - index, Math.max(this.#validityMs - getAgeMs(this.#checkedAt) - turnMs, 0)];
+      const spareMs =
+        laterCount === 1 ? check.jitter * Math.min(remainingMs, epochMs / 2) : !laterCount && isDeferrable() ? remainingMs : 0;
+      isProven = await runTurn(relay, laterCount <= 1, turnMs, spareMs);
     }
     if (!isProven) {
+      check.resultAt = Date.now();
       const proof = sources.queryValidators(scope, sources.extendTimeout(VALIDATOR_TIMEOUT_MS));
-      if (!(await isFulfilled(Promise.any([...requests, proof])))) {
-        check.resultAt = Date.now();
+      if (!(await Promise.race([proven, isFulfilled(Promise.any([...requests, proof]))]))) {
+        check.resultAt = this.#backoffStartedAt = Date.now();
+        this.#backoffMs = ((1 + check.jitter) * epochMs) / 2;
         return proof;
       }
     }
-    [this.#checkedAt, this.#renewalFraction, this.#validityMs] = [check.resultAt, RENEWAL_FRACTION, validityMs];
+    [this.#checkedAt, this.#renewalFraction, this.#validityMs, this.#backoffMs] = [check.resultAt, RENEWAL_FRACTION, validityMs, 0];
   }
 }

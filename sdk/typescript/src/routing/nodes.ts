@@ -72,6 +72,8 @@ export class Nodes {
   /** Orders the nodes for this client. With a stored seed it returns to the same replica, and can resume its TLS session. */
   seed: Hex = generateRandomHex(32);
   readonly roundTrip = new RoundTrip();
+  /** Precedes each request. It may return a function that is called at the request's end. */
+  onRequest: ((endpoint: Endpoint, route: string) => ((hasResponse: boolean) => void) | undefined) | undefined;
   /** The cluster replicates each copy of a write, so the hedge delay of reads would multiply the writes just when they are slow. */
   readonly #writeLatency = new RoundTrip();
   readonly #budget = new DialBudget();
@@ -97,6 +99,11 @@ export class Nodes {
   orderEndpoints(endpoints: Endpoint[]): Endpoint[] {
     const ranked = endpoints.map((endpoint) => ({ endpoint, rank: parseInt(hashKey(this.seed + endpoint.url), 16) }));
     return ranked.sort((first, second) => first.rank - second.rank).map(({ endpoint }) => endpoint);
+  }
+
+  /** Reports whether a request to `endpoint` probably needs no handshake. */
+  isConnected(endpoint: Endpoint): boolean {
+    return this.#getHealth(endpoint).isConnected(performance.now());
   }
 
   /** Returns the node of `provider` to which the client has a connection, or will have. It prefers a silent one to a dial outside the budget. */
@@ -141,11 +148,14 @@ export class Nodes {
         });
         return { status: response.status, content: await readBody(response, onProgress) };
       };
+      const finishRequest = this.onRequest?.(endpoint, route);
       const { status, content } = await scope.wait(exchangeMessages()).catch((error: unknown) => {
+        finishRequest?.(false);
         signal.throwIfAborted();
         this.#getHealth(endpoint).recordNetworkError();
         throw new TallyrodError("unavailable", `${url}: ${describeError(error)}`);
       });
+      finishRequest?.(true);
       const health = this.#getHealth(endpoint);
       const refusal = status === 200 ? undefined : new StatusError(status, url, decodeText(content.subarray(0, MAX_REFUSAL_BYTES)));
       health.recordResponse(status === OVERLOADED_STATUS && refusal?.retryAfterMs ? "busy" : refusal ? "error" : "answer");
