@@ -87,7 +87,7 @@ func (s *recentSigners) addWrite(signer protocol.PublicKey) (writeCount int) {
 func (r *replica) getWriteDemand(call *writeCall) admission.Demand {
 	connection, first := call.call.GetConnectionID(), &call.request.Writes[0].Write
 	demand := admission.Demand{Connection: connection, Flow: connection, Cost: sequencing.GetWriteCost(len(call.request.Writes), len(call.call.Request))}
-	demand.IsLarge = call.isLarge()
+	demand.IsLarge = call.isLarge() && !isKeyBacklog(call.request.Writes, demand.Cost)
 	if slices.Contains(call.isValid, false) || (demand.Cost == sequencing.GetWriteCost(1, 0) && r.recentSigners.addWrite(first.Signer) <= maxUnchargedWrites) {
 		return demand
 	}
@@ -95,6 +95,12 @@ func (r *replica) getWriteDemand(call *writeCall) admission.Demand {
 		demand.Flow = publisherFlowBit | binary.BigEndian.Uint64(first.Signer[:])
 	}
 	return demand
+}
+
+// isKeyBacklog reports whether writes are small and of one key. An SDK merges single ones into such a request when they have to wait,
+// so a lower rate than theirs would sustain its own cause.
+func isKeyBacklog(writes []protocol.WriteWithValue, cost int) bool {
+	return cost == sequencing.GetWriteCost(len(writes), 0) && !slices.ContainsFunc(writes, func(next protocol.WriteWithValue) bool { return next.Write.Key != writes[0].Write.Key })
 }
 
 // isAppliedElsewhere reports whether call is a hedged copy, and another was applied while it waited. A client that still needs the receipts sends it again.

@@ -9,6 +9,7 @@ import (
 
 // What a cluster can take without delaying its light clients depends on its machines. So the share rate has a
 // factor, which rises while a flow waits and ticks are answered in their usual time, and falls with each late tick.
+// Up to a factor of 1, the first late tick of a series does not count.
 const (
 	minShareFactor = 1.0 / 8
 	maxShareFactor = 64
@@ -61,8 +62,10 @@ type ShareController struct {
 	rate         int
 	tickInterval time.Duration
 
-	mutex     sync.Mutex
-	factor    float64
+	mutex  sync.Mutex
+	factor float64
+	// wasLate is that of the previous tick.
+	wasLate   bool
 	baselines [submissionKindCount]baseline
 	// These follow the last flow that was heavy, that was so beside light clients, and that had to wait.
 	heavyExpiry, sharingExpiry, limitingExpiry time.Duration
@@ -95,11 +98,13 @@ func (c *ShareController) RecordLatency(now time.Duration, kind SubmissionKind, 
 	if c.factor <= 1 {
 		allowedRatio = congestedRatio
 	}
-	switch ratio := float64(latency) / (allowedRatio*float64(c.baselines[kind].latency) + float64(c.tickInterval)); {
+	ratio, wasLate := float64(latency)/(allowedRatio*float64(c.baselines[kind].latency)+float64(c.tickInterval)), c.wasLate
+	switch c.wasLate = ratio > 1; {
 	case now >= c.heavyExpiry:
 		c.factor = math.Pow(c.factor, 1-factorStep/4)
 	case now >= c.sharingExpiry:
-	case ratio > 1:
+	case c.wasLate && !wasLate && c.factor <= 1: // A rate above the capacity leaves a queue, which delays the next tick too.
+	case c.wasLate:
 		c.factor = max(c.factor*math.Exp(-latePenalty*factorStep*min(ratio, maxLateRatio)), minShareFactor)
 	case isLimiting:
 		c.factor = min(c.factor*math.Exp(factorStep), maxShareFactor)

@@ -30,7 +30,7 @@ type Demand struct {
 	Connection, Flow uint64
 	// Cost is 0 for a request that is never delayed.
 	Cost int
-	// IsLarge requests may get less than the configured rate. Others may be those of many clients behind a proxy.
+	// IsLarge requests may get less than the configured rate. Others may be those of many clients behind a proxy, or the backlog of one key.
 	IsLarge bool
 	// ExceedsShare is set by ShareQueue.Advance.
 	ExceedsShare bool

@@ -41,5 +41,5 @@ func checkWriteRate(initialBacklog int) error {
 
 func TestFlowBelowItsConfiguredRateRecoversFromABacklog(t *testing.T) {
 	testutil.RequireNoError(t, checkWriteRate(0))
-	testutil.ExpectFailure(t, checkWriteRate(2000))
+	testutil.RequireNoError(t, checkWriteRate(2000))
 }
