@@ -20,6 +20,10 @@ type outboxDriver struct {
 	calls      map[outbox.CallID]*outboxCall
 	lastCallID outbox.CallID
 	forcing    forcingDriver
+	// latestSends has the channel of the latest sendTurn of each key with a running request.
+	latestSends map[string]chan struct{}
+	// ownershipQueue has the latest call of each key in joinOwnershipQueue.
+	ownershipQueue map[string]chan struct{}
 	// confirmedOperation is that of the latest outbox.OperationsConfirmed.
 	confirmedOperation uint64
 	// events wait for OnWriteState. changed, if not nil, is closed at the next event.
@@ -53,7 +57,10 @@ func (c *Client) createOutbox() {
 	if sign := config.Sign; c.signerPause != nil {
 		config.Sign = func(write *protocol.Write) { c.signerPause.Run(func() { sign(write) }) }
 	}
-	c.outbox = &outboxDriver{Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin()}
+	c.outbox = &outboxDriver{
+		Outbox: outbox.New(config), calls: map[outbox.CallID]*outboxCall{}, uptimeOrigin: c.readUptimeOrigin(),
+		latestSends: map[string]chan struct{}{}, ownershipQueue: map[string]chan struct{}{},
+	}
 }
 
 // readUptimeOrigin returns the wall clock minus the monotonic one, which grows while the device sleeps.

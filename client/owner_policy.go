@@ -183,7 +183,7 @@ func (c *Client) repeatAsOwner(ctx context.Context, mutations []outbox.Mutation,
 	}
 	switch err := c.resolveOwnership(ctx, ErrUnauthorized); {
 	case err == nil:
-		repeated, cause := c.submitMutations(ctx, denied)
+		repeated, cause := c.submitMutations(ctx, denied, func() {})
 		for position, result := range repeated {
 			results[indexes[position]] = result
 		}

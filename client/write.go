@@ -62,9 +62,13 @@ func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []Wri
 	results := make([]WriteResult, len(mutations))
 	valid, indexes := make([]outbox.Mutation, 0, len(mutations)), make([]int, 0, len(mutations))
 	var ownershipErr error
-	if !c.isOwner() && slices.ContainsFunc(mutations, func(mutation Mutation) bool { return errors.Is(c.checkMutation(mutation), ErrUnauthorized) }) {
+	resolvesOwnership := !c.isOwner() && slices.ContainsFunc(mutations, func(mutation Mutation) bool { return errors.Is(c.checkMutation(mutation), ErrUnauthorized) })
+	earlierCalls, leaveQueue := c.joinOwnershipQueue(mutations, resolvesOwnership)
+	defer leaveQueue()
+	if resolvesOwnership {
 		ownershipErr = c.resolveOwnership(ctx, nil)
 	}
+	waitForAll(ctx, earlierCalls)
 	for index, mutation := range mutations {
 		results[index].Key = mutation.Key
 		if results[index].Err = c.checkMutation(mutation); results[index].Err == nil {
@@ -76,7 +80,7 @@ func (c *Client) applyMutations(ctx context.Context, mutations []Mutation) []Wri
 	for len(valid) > 0 {
 		count := outbox.CountSubmittable(valid)
 		wasOwner := c.isOwner()
-		submitted, cause := c.submitMutations(ctx, valid[:count])
+		submitted, cause := c.submitMutations(ctx, valid[:count], leaveQueue)
 		if !wasOwner { // The next request may have later mutations of these keys.
 			cause = cmp.Or(c.repeatAsOwner(ctx, valid[:count], submitted), cause)
 		}
@@ -106,8 +110,8 @@ func generateOperationID() protocol.OperationID {
 	return protocol.OperationID(random[:])
 }
 
-// submitMutations runs one call of the outbox. cause is the error that ended it, or nil.
-func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation) (results []outbox.Result, cause error) {
+// submitMutations runs one call of the outbox, and onStarted once the outbox has it. cause is the error that ended it, or nil.
+func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutation, onStarted func()) (results []outbox.Result, cause error) {
 	submit, valueBytes := outbox.Submit{Mutations: mutations, RequiresConfirmation: c.getPolicy(ctx) == ConfirmationRequire}, 0
 	submit.SkipsConfirmation = c.getPolicy(ctx) == ConfirmationBackground
 	for index := range mutations {
@@ -124,6 +128,7 @@ func (c *Client) submitMutations(ctx context.Context, mutations []outbox.Mutatio
 		submit.Call = call.id
 		return submit
 	})
+	onStarted()
 	if c.waitForCapacity(call.ctx, mutations); call.ctx.Err() == nil {
 		if _, cause = c.beginOperation(call.ctx); cause != nil {
 			c.updateOutbox(outbox.Detach{Call: call.id, Cause: cause, AwaitsForcing: true})

@@ -91,6 +91,7 @@ func (c *Client) driveCall(call *outboxCall, endAt time.Duration) (cause error) 
 	for {
 		var polled outbox.Effects
 		var wakeup <-chan struct{}
+		var turn sendTurn
 		sendCtx, abortSend := context.WithCancelCause(context.Background())
 		c.changeOutbox(func(o *outboxDriver) {
 			if err := c.checkCall(call, endAt); err != nil {
@@ -104,13 +105,17 @@ func (c *Client) driveCall(call *outboxCall, endAt time.Duration) (cause error) 
 			} else if !polled.IsDone && polled.Request == nil {
 				call.wakeup = make(chan struct{})
 				wakeup = call.wakeup
+			} else if !polled.IsDone && polled.Request.Kind == outbox.Send {
+				turn = o.takeSendTurn(polled.Request)
 			}
 		})
 		switch request := polled.Request; {
 		case polled.IsDone:
 			return cause
 		case request != nil && request.Kind == outbox.Send:
-			cause = c.sendWrites(sendCtx, call, request)
+			cause = c.sendWrites(sendCtx, call, request, turn)
+			turn.markSent()
+			c.changeOutbox(func(o *outboxDriver) { o.forgetSentRequests(request) })
 		default:
 			_ = c.awaitOutboxCommit(call.ctx) // A queued write is stored before its call can end. A failure discards it, and gives it its result.
 			if request != nil {

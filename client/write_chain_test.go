@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -96,4 +98,44 @@ func TestPutThatOnlyASavedLogShowsIsSaved(t *testing.T) {
 		response.Results[0] = protocol.WriteResult{Refusal: &protocol.Refusal{Error: protocol.Error{Code: protocol.CodePruned}}}
 	}), f.servers...)
 	expectEqual(t, "state", f.put(c, "alice/key", "second").State, client.WriteSaved)
+}
+
+// A short call may be pipelined on a busy connection, and a large one may not.
+func TestChainedPutDoesNotOvertakeItsLargePredecessor(t *testing.T) {
+	f := newFixture(t)
+	f.startFormat2Log()
+	f.network = must(client.NewNetwork(f.genesis, client.NetworkOptions{MaxConnections: 1}))
+	defer f.network.Close()
+	must(f.network.GetProgress(f.ctx))
+	f.ctx = client.WithServer(f.ctx, f.state.LatestLog().Configurations[0].Servers[0])
+	c := f.newClient(client.Options{ManualResend: true})
+	f.put(c, chainedKey, "first")
+
+	var refusalCount atomic.Int64
+	countRefusals := editResponse(protocol.RouteWrite, func(response *protocol.WriteResponse) {
+		if response.Results[0].Refusal != nil {
+			refusalCount.Add(1)
+		}
+	})
+	readStarted, readReleased := make(chan struct{}, 100), make(chan struct{})
+	f.intercept(func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+		if route == protocol.RouteRead {
+			readStarted <- struct{}{}
+			<-readReleased
+		}
+		return countRefusals(ctx, route, answer)
+	}, f.nodes...)
+	errs := make(chan error)
+	go func() { errs <- getError(c.Get(f.ctx, "absent")) }()
+	<-readStarted
+	for index, valueBytes := range []int{20 << 10, 1} {
+		go func() { errs <- getError(c.Put(f.ctx, chainedKey, make([]byte, valueBytes))) }()
+		waitUntil(t, "the put is signed", func() bool { return len(c.ListWrites()) == 2+index })
+	}
+	time.Sleep(50 * time.Millisecond) // An overtaking request arrives meanwhile.
+	close(readReleased)
+	for range 3 {
+		expectError(t, <-errs, nil)
+	}
+	expectEqual(t, "refused requests", refusalCount.Load(), 0)
 }

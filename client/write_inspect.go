@@ -105,6 +105,7 @@ func (c *Client) readVersions(call *outboxCall, request *outbox.Request) error {
 		}
 	})
 	if err == nil {
+		c.resolveOwnershipIfUnregistered(ctx, request.Keys, finished.Holders)
 		c.updateOutbox(finished)
 	}
 	return err

@@ -7,18 +7,20 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // sendWrites submits the writes of send once they are durable, unless abortCtx ends. A retry reuses the signed write, so it is applied at most once.
-func (c *Client) sendWrites(abortCtx context.Context, call *outboxCall, send *outbox.Request) error {
+func (c *Client) sendWrites(abortCtx context.Context, call *outboxCall, send *outbox.Request, turn sendTurn) error {
 	request, valueBytes, err := c.loadWriteRequest(call.ctx, send)
 	if err != nil {
 		return c.failRequest(call, err)
 	}
 	ctx, cancel := withWriteTimeout(call.ctx, valueBytes)
 	defer cancel()
-	exchange, response, err := c.exchangeWrites(ctx, abortCtx, request, send.RefusedBy)
+	waitForAll(ctx, turn.predecessors)
+	exchange, response, err := c.exchangeWrites(transport.WithSentCallback(ctx, turn.markSent), abortCtx, request, send.RefusedBy)
 	if err != nil {
 		return c.failRequest(call, cmp.Or(context.Cause(abortCtx), err))
 	}

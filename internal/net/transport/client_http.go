@@ -44,6 +44,7 @@ func (p *httpPool) roundTrip(ctx context.Context, route string, request []byte) 
 		mayBeStale := lease.conn.isReused && !isRetry
 		result, err := p.exchange(ctx, lease.conn, route, func() error {
 			if lease.isSent {
+				reportSent(ctx)
 				return nil
 			}
 			return p.writeRequest(ctx, lease.conn, route, request)
@@ -116,6 +117,7 @@ func (p *httpPool) discardResponse(conn *httpConn) {
 }
 
 func (p *httpPool) writeRequest(ctx context.Context, conn *httpConn, route string, request []byte) error {
+	reportSent(ctx)
 	writer := requestWriters.Get().(*bufio.Writer)
 	defer requestWriters.Put(writer)
 	defer writer.Reset(nil)

@@ -41,6 +41,7 @@ func (c *Client) Start(ctx context.Context, route string, request []byte) Pendin
 	}
 	switch pool := c.pool.(type) {
 	case *streamPool:
+		reportSent(ctx) // No call of a stream waits for the response to another.
 		call.streamCall = pool.selectStream().startCall(route, request)
 	case *httpPool:
 		if len(request) > maxStartedBytes {

@@ -127,6 +127,7 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 	for {
 		select {
 		case <-waiting.sent:
+			reportSent(ctx)
 			reportProgress(ctx, len(request))
 		case lease := <-waiting.leases:
 			if len(waiting.sent) > 0 {

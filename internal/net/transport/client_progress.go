@@ -28,6 +28,20 @@ func reportProgress(ctx context.Context, byteCount int) {
 	}
 }
 
+type sentContextKey struct{}
+
+// WithSentCallback returns a context under which a call runs onSent each time that no later call can precede its request on a connection.
+// onSent must not block.
+func WithSentCallback(ctx context.Context, onSent func()) context.Context {
+	return context.WithValue(ctx, sentContextKey{}, onSent)
+}
+
+func reportSent(ctx context.Context) {
+	if onSent, found := ctx.Value(sentContextKey{}).(func()); found {
+		onSent()
+	}
+}
+
 // progressConn reports the transfers of the call that holds the connection.
 type progressConn struct {
 	net.Conn
