@@ -261,6 +261,10 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A cancellation reported the opposite of what happened](bug-cancellation-outcome.md)
 - Bug: [ContinueAfterViolation believed an unconfirmed conflict](bug-continue-trusts-conflict.md)
 - Bug: [A resent chained write was not recognized without a confirmation](bug-resent-chained-write.md)
+- Bug: [A publisher of one key was held at an eighth of its share](bug-hot-key-share.md)
+- Bug: [Two calls of a new online key applied in the other order](bug-online-key-call-order.md)
+- Bug: [A burst of TypeScript puts made each of them slow](bug-typescript-put-burst.md)
+- Bug: [Slow downloads blocked every large read](slow-downloads.md)
 - Bug: [Writes of a hot key time out on a slow cluster](bug-hot-key-writes-time-out.md)
 - Bug: [The writes of a busy key kept failing after an overload](bug-key-backlog-never-ends.md)
 - Bug: [Later commands never delivered a large pending write](bug-large-pending-write.md)
