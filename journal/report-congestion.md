@@ -14,7 +14,7 @@ It did not drain. An answered session was evicted and dialed again for its next 
 | The second member is still asked after 2.75 s | A faulty member that accepts and stalls looks like a busy one. That dial is closed once the report is answered |
 | After f + 1 late or dropped members, each attempt waits 2 to 6 s, and asks the provider first | One of them is honest, so a third dial adds no safety |
 | A late member that answers first gets the next report | It has the connection |
-| An answer after over 1 s pauses the session's *reads* for 6 to 12 times the excess, up to 20 s | Pausing before the read delays no report. Delay is the one signal that a browser has too |
+| An answer after over 1 s pauses the session's *reads* for 12 to 24 times the excess, up to 30 s | Pausing before the read delays no report. Delay is the one signal that a browser has too |
 | A confirmation from the provider ends the pause, but not twice in a row | Recovery needs the first. Otherwise the provider answers the probes and withholds on reads |
 
 Only `require` backs off and pauses. Under the other policies a call returns once the members have been asked, so a backoff would slow every first call in an outage.
@@ -29,14 +29,14 @@ The cost: while the provider withholds *and* the members are overloaded, most re
 | No backoff | 10 | 10 | 10 | 95 |
 | Backoff of 1 to 3 s, no pause | 10 | 10 | 10 | 4.5 |
 | Both | 7.9 | 3.0 | 10 | 3.2 |
-| Backoff of 2 to 6 s (chosen) | 5.1 | 1.0 | 10 | 2.3 |
+| Backoff of 2 to 6 s | 5.1 | 1.0 | 10 | 2.3 |
 | 3 to 9 s | 5.1 | 1.2 | 10 | 1.9 |
-| The chosen, with a pause four times as long | 4.9 | 0.9 | 10 | 2.0 |
-| The chosen, pausing from 0.25 s at twice the factor | 4.8 | 0.8 | 5.3 | 2.0 |
+| 2 to 6 s, with a pause four times as long | 4.9 | 0.9 | 10 | 2.0 |
+| 2 to 6 s, pausing from 0.25 s at twice the factor | 4.8 | 0.8 | 5.3 | 2.0 |
 | 1 to 3 s, with 65,536 connections for each member | 4.0 | 0.1 | 0.1 | 1.6 |
 | 1 to 3 s, with handshakes of 0.7 ms | 0.1 | 0.3 | 0.1 | 2.0 |
 
-A threshold of 0.25 s was rejected because a phone's handshake takes that long without any queue.
+The pause in those rows is 6 to 12 times the excess, up to 20 s. At full size its repeats were still 7,000 dials a second, so it is twice as long now. A threshold of 0.25 s was rejected because a phone's handshake takes that long without any queue.
 
 **What remains.** If the members cannot hold a connection for every session, a second wave follows after about 30 s: the paused sessions have ended, the new ones have seen no slow answer, and evictions overload the members again. The Go SDK could take an eviction as the signal, but a browser cannot see one.
 

@@ -31,7 +31,7 @@
 // deadline. After a failure, and until the provider confirms again, the notices are asked for only beside a repeat.
 //
 // Under require, once f + 1 members are late or have dropped the connection, each attempt waits 2 to 6 s and asks the provider first. An
-// answer after over 1 s pauses new reads for 6 to 12 times the excess, at most 20 s. A paused read asks the provider every 4 s, and its
+// answer after over 1 s pauses new reads for 12 to 24 times the excess, at most 30 s. A paused read asks the provider every 4 s, and its
 // confirmation ends the pause, unless it has ended the previous one. Dials are closed once no report is open.
 //
 // # Policies

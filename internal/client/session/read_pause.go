@@ -10,8 +10,8 @@ import (
 // So a session whose report has waited in a member's queue pauses its reads, and that queue drains for the victims (journal/report-congestion.md).
 const (
 	// Reads pause for up to readPauseFactor times as long as a report's answer has exceeded readPauseDelay, and at most for maxReadPause.
-	readPauseFactor = 12
-	maxReadPause    = 20 * time.Second
+	readPauseFactor = 24
+	maxReadPause    = 30 * time.Second
 	// pauseProbeInterval is how often a paused read asks whether the provider confirms again.
 	pauseProbeInterval = 4 * time.Second
 )

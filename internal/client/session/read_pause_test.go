@@ -43,7 +43,7 @@ func TestSlowReportPausesReadsForABoundedTime(t *testing.T) {
 	h.now = h.collectRequests().TickAt
 	h.Tick(h.now)
 	expectEqual(t, "MayResumeReads", h.TakeEffects().MayResumeReads, true)
-	h.advanceClock(3 * time.Second)
+	h.advanceClock(15 * time.Second)
 	expectError(t, h.startRequiredRead(), nil)
 }
 

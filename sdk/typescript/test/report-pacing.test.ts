@@ -82,9 +82,9 @@ test("a late answer ends the request to the next member, keeps its own member, a
     assert.equal(getElement(listRequests("/v1/report"), 1).signal.aborted, true);
     let resumedAt = 0;
     const resumed = confirmer.waitForReads(network.scope).then(() => (resumedAt = Date.now()));
-    await sleep(21_000);
+    await sleep(31_000);
     await resumed;
-    assert.ok(resumedAt >= 13_000 && resumedAt <= 23_001 && listRequests("/v1/confirmation").length >= 3, `resumed at ${resumedAt} ms`);
+    assert.ok(resumedAt >= 18_000 && resumedAt <= 33_001 && listRequests("/v1/confirmation").length >= 3, `resumed at ${resumedAt} ms`);
     confirmer.addView({ ...requiredView, checkpoint: { ...checkpoint, size: 2 } }, []);
     await sleep(10);
     assert.equal(getElement(listRequests("/v1/report"), 2).host, getElement(listRequests("/v1/report"), 0).host);

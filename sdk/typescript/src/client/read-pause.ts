@@ -2,8 +2,8 @@ import type { Hex } from "../protocol/bytes.js";
 import type { TreeHead } from "../protocol/merkle.js";
 
 /** Reads pause for up to this many times the excess of a slow report, and at most for MAX_PAUSE_MS. */
-const PAUSE_FACTOR = 12;
-const MAX_PAUSE_MS = 20_000;
+const PAUSE_FACTOR = 24;
+const MAX_PAUSE_MS = 30_000;
 /** How often a paused read asks whether the provider confirms again. */
 export const PAUSE_PROBE_INTERVAL_MS = 4000;
 
