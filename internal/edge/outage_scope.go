@@ -18,13 +18,15 @@ const (
 	edgeProbeInterval, edgeProbeTimeout = 250 * time.Millisecond, time.Second
 	// minLocalOutage is for how long another edge must serve while this one does not. It exceeds the spread of their recoveries.
 	minLocalOutage = 2 * time.Second
+	// A server takes maxFallbackClients further handshakes in well under a second.
+	maxFallbackClients = 512
 )
 
 // outageScope says whom an outage affects. A greater value overrides a lesser one.
 type outageScope int32
 
 const (
-	// scopeUnknown says that no other edge is reachable.
+	// scopeUnknown says that no other edge is reachable, or that clients may find out themselves.
 	scopeUnknown outageScope = iota
 	// scopeShared says that those that are reachable cannot serve either.
 	scopeShared
@@ -59,9 +61,17 @@ func (e *edge) trackOutageScope(ctx context.Context) error {
 		if e.outage.isStalled.Load() || e.outage.isCutOff.Load() || e.needsProbe.Load() {
 			probed = e.probeOtherEdges(ctx)
 		}
+		if probed == scopeShared && canServersTakeClients(int(e.node.PublicServer.Stats().Connections), len(*e.edgeList.Load()), len(e.upstream.Load().endpoints)) {
+			probed = scopeUnknown
+		}
 		e.outage.scope.Store(int32(tracker.addProbe(time.Now(), probed)))
 		return nil
 	})
+}
+
+// canServersTakeClients reports whether the edges have so few clients that all may dial the servers. Those may be up although no edge reaches them.
+func canServersTakeClients(connectionCount, edgeCount, serverCount int) bool {
+	return connectionCount*edgeCount <= maxFallbackClients*serverCount
 }
 
 // selectProbedEdges spreads its choice over the list, whose neighbors may share a zone.

@@ -124,3 +124,9 @@ func TestEdgeProbesOnlyOtherEdges(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyEdgesWithManyClientsKeepThemFromTheServers(t *testing.T) {
+	if !canServersTakeClients(100, 2, 3) || canServersTakeClients(12_000, 9, 5) {
+		t.Error("expected 3 servers to take 200 clients, and 5 servers not to take 108,000")
+	}
+}

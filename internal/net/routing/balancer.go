@@ -198,6 +198,9 @@ func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error
 	defer b.mutex.Unlock()
 	b.callCount--
 	load.callCount--
+	if isBusy(err) {
+		b.recordFirstContact(index)
+	}
 	b.recordDialOutcome(index, now, err)
 	load.recordOutcome(now, index < b.options.EdgeCount, err)
 	switch {

@@ -25,6 +25,8 @@ type liveness struct {
 	isBusy  bool
 	// Every sign of life from busySince to busyAt was a retry time. That defers dials for busyLimit. busyAt is 0 after an answer.
 	busySince, busyAt, busyLimit time.Duration
+	// isFirstContact says that the client's first sign of life from any node was a retry time of this one, and that it has not answered since.
+	isFirstContact bool
 	// unreachableAt is the time of the latest attempt if that got no TCP connection, and otherwise 0.
 	unreachableAt time.Duration
 }
@@ -36,7 +38,7 @@ func isBusy(err error) bool {
 func (l *liveness) recordOutcome(now time.Duration, isEdge bool, err error) {
 	switch {
 	case err == nil:
-		l.aliveAt, l.isBusy, l.busyAt = now, false, 0
+		l.aliveAt, l.isBusy, l.busyAt, l.isFirstContact = now, false, 0, false
 	case isBusy(err):
 		if l.busyAt == 0 || now-l.busyAt > busyMemory {
 			if l.busySince, l.busyLimit = now, maxOverloadWait; isEdge {
@@ -46,6 +48,19 @@ func (l *liveness) recordOutcome(now time.Duration, isEdge bool, err error) {
 		l.aliveAt, l.isBusy, l.busyAt = now, true, now
 	case getErrorCode(err) != 0: // A canceled call shows nothing.
 		l.aliveAt = 0
+	}
+}
+
+// recordFirstContact takes a retry time of the node at index. A process that ends after one call would never reach an edge's busyLimit, so a
+// new client tries one other node within its timeout. If that is busy too, the first connection is closed. The caller holds the mutex.
+func (b *Balancer) recordFirstContact(index int) {
+	if b.budget.aliveAt == 0 {
+		b.loads[index].isFirstContact = true
+	}
+	for other, edge := range b.servers[:b.options.EdgeCount] {
+		if other != index && b.loads[other].isFirstContact {
+			edge.CloseIfUnused(0)
+		}
 	}
 }
 
@@ -59,6 +74,8 @@ func (b *Balancer) findLiveNode(request *Request, dialIndex int, startedAt, now 
 		switch {
 		case load.aliveAt == 0 || index == dialIndex || b.isFallback(index) && !b.isFallback(dialIndex):
 			continue
+		case load.isBusy && load.isFirstContact && (!isEdgeOfFallback || b.options.EdgeCount == 1):
+			end = min(end, load.busySince+maxOverloadWait)
 		case load.isBusy && isEdgeOfFallback:
 			end = min(end, load.busySince+fallbackBusyFactor*load.busyLimit)
 		case load.isBusy:

@@ -82,3 +82,27 @@ func TestQueuedHandshakeDefersAHedge(t *testing.T) {
 		})
 	}
 }
+
+// A command's process ends with its first call, and its stored seed selects the same edge each time.
+func TestFirstCallOfAClientLeavesABusyEdge(t *testing.T) {
+	for _, edgeCount := range []int{1, 2} {
+		runOnLink(t, 5, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+			n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), edgeCount // indexed like n.replicas
+			n.replicas[0].status.Store(statusBusy)
+			n.read(1)
+		})
+	}
+}
+
+func TestNewClientKeepsOneConnectionWhileAllEdgesAreBusy(t *testing.T) {
+	runOnLink(t, 6, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 3 // indexed like n.replicas
+		for _, replica := range n.replicas {
+			replica.status.Store(statusBusy)
+		}
+		n.startReads(12, time.Second, func(time.Duration, error) {})
+		if connectionCount, _ := n.countTraffic(); connectionCount != 2 || n.servers[0].HasConnection() {
+			t.Errorf("the client made %d dials, and its first connection is open: %t; expected 2 and false", connectionCount, n.servers[0].HasConnection())
+		}
+	})
+}

@@ -145,18 +145,27 @@ for (const lastStatus of [503, 0]) {
 
 test("a busy edge causes no dial in 18 s, and its client leaves it in the end", (context) =>
   runInVirtualTime(context, async () => {
+    let isBusy = false;
     const urls = new Set<string>();
     const callServer = createCaller(2, async ({ url }) => {
       urls.add(url);
       await sleep(10);
-      return /:[01]\//.test(url) ? BUSY_RESPONSE : { status: 200, body: [] };
+      return isBusy && /:[01]\//.test(url) ? BUSY_RESPONSE : { status: 200, body: [] };
     });
+    await callServer();
+    isBusy = true;
     const startReads = (count: number) =>
       Promise.allSettled(Array.from({ length: count }, (_, index) => sleep(1000 * index).then(() => callServer())));
     await startReads(8);
     assert.equal(urls.size, 1);
     await startReads(250);
     await assert.doesNotReject(callServer());
+  }));
+
+test("the first call of a client leaves a busy edge", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const edgeCount of [1, 2])
+      await createCaller(edgeCount, ({ url }) => sleep(10).then(() => (url.includes(":0/") ? BUSY_RESPONSE : { status: 200, body: [] })))();
   }));
 
 test("a retry time ends the dial of a hedge", (context) =>

@@ -48,7 +48,7 @@ export class DialBudget {
   #fallbackAt = 0;
   #fallbackIntervalMs = 0;
   /** The time of the latest answer or retry time of any node. */
-  #aliveAt = 0;
+  #aliveAt = -Infinity;
   #slowUntil = 0;
   /** Until then, a hedge of an edge waits for twice `SLOW_DIAL_DELAY_MS`. */
   #overloadedUntil = 0;
@@ -88,6 +88,8 @@ export class DialBudget {
 
   /** Refunds the dial unless `node` is overloaded or unavailable. `error` is undefined after an answer. */
   recordOutcome(node: NodeHealth, isFallbackNode: boolean, error?: unknown): void {
+    if (error === undefined) node.isFirstContact = false;
+    else if (getRetryAfterMs(error) > 0 && this.#aliveAt === -Infinity) node.isFirstContact = true;
     if (error === undefined || getRetryAfterMs(error) > 0) [this.#aliveAt, this.#unreachableCount] = [performance.now(), 0];
     if (error === undefined) this.#refusalCount = this.#fallbackAt = this.#fallbackIntervalMs = 0;
     if (node !== this.#node || [OVERLOADED_STATUS, UNAVAILABLE_STATUS].includes(getHttpStatus(error))) return;

@@ -32,6 +32,8 @@ export class NodeHealth {
   redialAt = 0;
   /** The time of the latest request if that got no response. */
   unreachableAt = -Infinity;
+  /** The client's first sign of life from the provider was a retry time of this node, which has not answered a read or a write since. */
+  isFirstContact = false;
   /** The number of unanswered reads and writes. */
   callCount = 0;
   /** Unlike `answeredAt`, it includes every HTTP status. */
@@ -84,11 +86,13 @@ export class NodeHealth {
   }
 
   /** Returns until when this node's signs of life keep the call that began at `startedAt` from dialing another node. */
-  getDeferralEnd(isEdge: boolean, isDialOfServer: boolean, startedAt: number): number {
+  getDeferralEnd(isEdge: boolean, isDialOfServer: boolean, edgeCount: number, startedAt: number): number {
     const isFallback = isEdge && isDialOfServer;
     const silentAt = this.answeredAt + (isFallback ? EDGE_SILENCE_MS : SLOW_DIAL_DELAY_MS);
     if (this.#lastOutcome !== "busy") return isFallback && this.#lastOutcome === "answer" && this.answeredAt > startedAt ? silentAt : 0;
-    const limitMs = isEdge ? this.#edgeBusyLimitMs * (isFallback ? FALLBACK_BUSY_FACTOR : 1) : MAX_OVERLOAD_WAIT_MS;
+    // A process that ends after one call would never reach an edge's limit, so a new client tries one other node within its timeout.
+    const hasLongLimit = isEdge && (!this.isFirstContact || (isFallback && edgeCount > 1));
+    const limitMs = hasLongLimit ? this.#edgeBusyLimitMs * (isFallback ? FALLBACK_BUSY_FACTOR : 1) : MAX_OVERLOAD_WAIT_MS;
     return Math.min(silentAt, (this.#busySince ?? 0) + limitMs);
   }
 }

@@ -177,7 +177,10 @@ export class Nodes {
       const isServer = !provider.edges.includes(target);
       return [...provider.edges, ...(isServer ? provider.servers : [])]
         .filter((node) => node !== target && isUsable(node))
-        .map((node) => ({ node, endsAt: this.#getHealth(node).getDeferralEnd(provider.edges.includes(node), isServer, startedAt) }))
+        .map((node) => ({
+          node,
+          endsAt: this.#getHealth(node).getDeferralEnd(provider.edges.includes(node), isServer, provider.edges.length, startedAt),
+        }))
         .sort((first, second) => second.endsAt - first.endsAt)[0];
     };
     const replicas: ReplicaPlan = {
