@@ -50,7 +50,7 @@ type Attestation struct {
 	IsNew, IsScheduled bool
 	// areReceiptsReported says that there are receipts, and that f+1 aggregators kept each when the attestation was signed.
 	areReceiptsReported bool
-	// isConfirmed says that this Core has seen every view confirmed, so the audit covers them without the attestation.
+	// isConfirmed says that this Core has seen every view confirmed, or matched in a report of a protected session, so the audit covers them without the attestation.
 	isConfirmed bool
 	// protectedDeliveryCount is how many further deliveries have isProtected.
 	protectedDeliveryCount int
@@ -133,10 +133,11 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 		protectedDeliveryCount = maxProtectedDeliveries
 	}
 	sealed := c.addAttestations(Attestation{
-		Attestation:         protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
-		areReceiptsReported: len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
-		isConfirmed:         c.findUnconfirmedTime() == Never && len(c.confirmation.views) == 0 && s.Violation == "", protectedDeliveryCount: protectedDeliveryCount,
-		FirstOperation: s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
+		Attestation:            protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
+		areReceiptsReported:    len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
+		isConfirmed:            c.findUnconfirmedTime() == Never && !slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return !view.isMatched() }),
+		protectedDeliveryCount: protectedDeliveryCount,
+		FirstOperation:         s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
 	}, views)
 	s.FirstOperation, s.Operations, s.RejectedCount = s.FirstOperation+s.Operations.Size, protocol.Frontier{}, 0
 	s.UnlinkedViews, s.ReceiptCount, s.Unattested, c.isStateChanged = nil, 0, false, true

@@ -125,3 +125,17 @@ func TestProtectedSessionAsksForTheBoundaryOnlyAfterItsReport(t *testing.T) {
 		expectEqual(t, "a query after the report", h.collectRequests().BoundaryQuery != nil, true)
 	}
 }
+
+func TestMatchedReportSparesAProtectedSessionTheBoundaryAndTheLedger(t *testing.T) {
+	for policy, expected := range map[session.Policy]bool{session.PolicyRequire: true, session.PolicyBackground: false} {
+		h := newHarness(t, session.Config{})
+		h.readConfirmed()
+		h.readKey(policy, "key")
+		h.advanceClock(1500 * time.Millisecond)
+		h.answerReport(protocol.ViewMatched, protocol.ViewMatched, protocol.ViewMatched)
+		h.RecordViolation("it is convicted on the ledger")
+		h.advanceClock(time.Second)
+		expectEqual(t, fmt.Sprint("no query under ", policy), h.collectRequests().BoundaryQuery == nil, expected)
+		expectEqual(t, fmt.Sprint("IsRedundant under ", policy), h.sealSession()[0].IsRedundant(), expected)
+	}
+}

@@ -120,18 +120,25 @@ func (c *Core) getScheduleTime() time.Duration {
 }
 
 // findUnconfirmedTime returns a lower bound of the time of the session's first unconfirmed view, or Never if it has none.
-// A view of a protected session under PolicyRequire counts only after its report. A withholding leaves every session with one, and a confirmation usually ends it.
+// A view of a protected session under PolicyRequire counts only once its reports have ended without a match. A withholding or a conviction leaves every session with one.
 func (c *Core) findUnconfirmedTime() time.Duration {
 	if c.confirmation.firstUnconfirmable != noOperation || len(c.state.UnlinkedViews) > 0 || c.state.RejectedCount > 0 {
 		return c.schedule.startedAt
 	}
 	earliest, isProtected := Never, len(c.confirmation.views) > 0 && c.isProtected()
 	for _, view := range c.confirmation.views {
-		if isReporting := view.step <= stepProvider || view.hasOpenReport(); !view.isRequired || !isReporting || !isProtected {
+		if isReporting := view.step <= stepAggregators || view.hasOpenReport(); !isProtected || !view.isRequired || (!isReporting && !view.isMatched()) {
 			earliest = min(earliest, view.receivedAt)
 		}
 	}
 	return max(earliest, c.schedule.startedAt)
+}
+
+// isMatched reports whether an honest member has answered that its log has the view, and none that it lacks it.
+func (v *pendingView) isMatched() bool {
+	return len(v.reports) > 0 && !slices.ContainsFunc(v.reports, func(sent *report) bool {
+		return !sent.isConfirmed() && (!sent.hasHonestMember(sent.matched) || sent.signed != sent.matched)
+	})
 }
 
 // isProtected reports whether every result that has reached the application is confirmed, and no response was rejected.

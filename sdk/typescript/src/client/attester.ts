@@ -4,8 +4,9 @@ import { BoundedMap } from "../protocol/bounded-map.js";
 import { describeError, getElement, isFulfilled } from "../protocol/check.js";
 import { encode } from "../protocol/codec.js";
 import { type Endpoint, selectGroup } from "../protocol/configuration.js";
+import type { TreeHead } from "../protocol/merkle.js";
 import type { Changes } from "../store/store.js";
-import { type Confirmer, hasOpenReport } from "./confirmer.js";
+import { type Confirmer, hasOpenReport, isViewMatched } from "./confirmer.js";
 import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
@@ -95,7 +96,7 @@ export class Attester {
 
   /**
    * A stored view that is neither confirmed nor pending, such as that of an earlier client, may have any age.
-   * A view of a protected session counts only after its report. A withholding leaves every session with one, and a confirmation usually ends it.
+   * A view of a protected session counts only once its reports have ended without a match. A withholding or a conviction leaves every session with one.
    */
   #findUnconfirmedTime(): number {
     const { views, unlinkedViews, rejectedCount } = this.context.state.getLastWritten().session;
@@ -104,7 +105,7 @@ export class Attester {
       ({ checkpoint }) => !this.confirmer.isConfirmed(checkpoint) && !pending.some(({ extension }) => extension.size >= checkpoint.size),
     );
     const isProtected = this.confirmer.isProtected([]);
-    const counted = pending.filter((view) => !isProtected || (view.step === "ended" && !hasOpenReport(view)));
+    const counted = pending.filter((view) => !isProtected || (view.step === "ended" && !hasOpenReport(view) && !isViewMatched(view)));
     return hasUnknownView || unlinkedViews.length > 0 || rejectedCount > 0 ? 0 : Math.min(...counted.map(({ receivedAt }) => receivedAt));
   }
 
@@ -163,8 +164,10 @@ export class Attester {
     const starters = due.map((sealed) => {
       const { log, client, signature, views, rejectedCount } = sealed.attestation;
       const isMatched = this.#matchedKeys.has(MATCHED_PREFIX + signature);
-      const isConfirmed =
-        rejectedCount === 0 && !state.getLastWritten().session.violation && views.every((view) => this.confirmer.isConfirmed(view));
+      const isKnown = (head: TreeHead) =>
+        this.confirmer.isConfirmed(head) ||
+        this.confirmer.listViews().some((view) => view.checkpoint.root === head.root && !view.isExposed && isViewMatched(view));
+      const isConfirmed = rejectedCount === 0 && views.every(isKnown);
       const isDeferrable = (isMatched || isConfirmed) && log === network.log.id && !network.isRetired;
       const deliveryCount = this.#deliveryCounts.get(signature) ?? 0;
       this.#deliveryCounts.set(signature, deliveryCount + 1);

@@ -77,6 +77,10 @@ function dropReports(view: PendingView): void {
 /** Returns the time by which `view` is reported even if no call waits for it. */
 const getRelayDeadline = ({ receivedAt }: PendingView) => receivedAt + REPORT_DELAY_MS + MAX_JITTER_MS;
 
+/** Reports whether an honest member has answered that its log has the view, and none that it lacks it. */
+export const isViewMatched = ({ reports }: PendingView) =>
+  reports?.every((report) => report.isConfirmed || (report.hasHonestMember(report.signed) && report.unmatched.size === 0));
+
 /** Reports whether a report of the view still goes to a member. */
 export const hasOpenReport = ({ reports }: PendingView) => reports?.some(({ isOpen }) => isOpen);
 
