@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/protocol"
@@ -163,6 +164,15 @@ func (r *storedRecord) Code(c *wire.Codec) {
 	r.write.Code(c)
 	r.links.Code(c)
 	r.value.Code(c)
+}
+
+// sliceWrite returns the encoding of r.write within encoded, from which r was decoded.
+func (r *storedRecord) sliceWrite(encoded []byte) []byte {
+	suffixBytes := len(r.value.inline)
+	for _, number := range [...]uint64{r.links.entry, r.links.skip, r.value.length, uint64(len(r.value.inline))} {
+		suffixBytes += (bits.Len64(number|1) + 6) / 7
+	}
+	return encoded[:len(encoded)-suffixBytes]
 }
 
 type storedEntry struct {

@@ -37,7 +37,6 @@ type rebuiltShard struct {
 	registrations []*protocol.Write
 	// unregistered records are checked again once the registrations are corrected.
 	unregistered []*protocol.Write
-	buffer       []byte
 	_            [64]byte // Keeps shards on separate cache lines.
 }
 
@@ -99,7 +98,7 @@ func (r *rebuilder) addStoredRecords(shard int) error {
 		if string(key[2:]) != string(keyHash[:]) {
 			return corruptf("record of key %q is at database key %x", record.write.Key, key)
 		}
-		return r.addRecord(deferredWrite{keyHash: keyHash}, &record, new(trie.Leaf))
+		return r.addRecord(deferredWrite{keyHash: keyHash}, value, &record, new(trie.Leaf))
 	})
 }
 
@@ -148,7 +147,7 @@ func (r *rebuilder) addLatestWrites(keyHashes []protocol.Hash, writes []loggedEn
 		if err := wire.DecodeShared(encoded, record); err != nil {
 			return err
 		}
-		if err := r.addRecord(deferredWrite{keyHashes[offset], write.position}, record, previous); err != nil {
+		if err := r.addRecord(deferredWrite{keyHashes[offset], write.position}, encoded, record, previous); err != nil {
 			return err
 		}
 	}
@@ -171,8 +170,8 @@ func (r *rebuilder) checkRegistration(write *protocol.Write) error {
 	return r.store.checkRegistration(r.target, write)
 }
 
-// addRecord replaces previous, whose version is 0 for a new key. The caller has exclusive use of the key's shard.
-func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previous *trie.Leaf) error {
+// addRecord replaces previous, whose version is 0 for a new key, by the record that was decoded from encoded. The caller has exclusive use of the key's shard.
+func (r *rebuilder) addRecord(source deferredWrite, encoded []byte, record *storedRecord, previous *trie.Leaf) error {
 	shard := &r.shards[trie.GetShard(&source.keyHash)]
 	if err := r.store.checkInlineValue(record); err != nil {
 		return err
@@ -184,9 +183,8 @@ func (r *rebuilder) addRecord(source deferredWrite, record *storedRecord, previo
 		shard.registrations = append(shard.registrations, new(record.write))
 	}
 	shard.Usage = shard.addWrite(&record.write, record.value, previous)
-	shard.buffer = wire.Append(shard.buffer[:0], &record.write)
 	r.target.trie.Load(&trie.Leaf{
-		TrieLeaf: protocol.TrieLeaf{KeyHash: source.keyHash, RecordHash: protocol.HashBytes(shard.buffer)},
+		TrieLeaf: protocol.TrieLeaf{KeyHash: source.keyHash, RecordHash: protocol.HashBytes(record.sliceWrite(encoded))},
 		Version:  record.write.Version, EntryLink: trie.MakeUint48(record.links.entry), SkipLink: trie.MakeUint48(record.links.skip),
 		ValueBytes: uint32(record.value.length), Position: source.position, CacheOffset: r.target.cache.preload(record),
 	})
