@@ -16,8 +16,13 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-// rebuildChunkEntries are read by one task, which then updates each shard once.
-const rebuildChunkEntries = 2048
+const (
+	// rebuildChunkEntries are read by one task, which then updates each shard once.
+	rebuildChunkEntries = 2048
+	// The trie is outside the Go heap, so the buffers of the deferred entries would start a collection after every few chunks.
+	// An unused allocation of ballastBytesPerEntry for each raises the collector's goal (journal/start-time.md).
+	ballastBytesPerEntry, maxBallastBytes = 32, 256 << 20
+)
 
 // rebuilder fills the trie, the cache and the current registrations of a dataset, on every core.
 type rebuilder struct {
@@ -43,14 +48,17 @@ type rebuiltShard struct {
 // loadRecords loads the stored records and then the deferred ones, and verifies all of them against the state root.
 func (s *Store) loadRecords(loaded *dataset, stored *state) error {
 	r := &rebuilder{store: s, target: loaded, seed: maphash.MakeSeed()}
+	defer runtime.KeepAlive(make([]byte, min(maxBallastBytes, ballastBytesPerEntry*(stored.Head.Size-min(stored.recordsSize, stored.Head.Size)))))
+	// Both passes have more tasks than cores, so that no core is idle while a task waits for the disk or for a shard.
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
 	for shard := range r.shards {
 		group.Go(func() error { return r.addStoredRecords(shard) })
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	coreCount := runtime.GOMAXPROCS(0)
+	group.SetLimit(max(coreCount, min(2*coreCount, trie.ShardCount)))
 	// The latest entries come first, so that a superseded write is rarely hashed.
 	for end := stored.Head.Size; end > stored.recordsSize; end -= min(end, rebuildChunkEntries) {
 		group.Go(func() error {

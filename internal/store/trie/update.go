@@ -2,6 +2,7 @@ package trie
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/tallyrod/tallyrod/internal/platform/parallel"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -188,7 +189,12 @@ func (t *Trie) Load(leaf *Leaf) { t.insert(leaf, new(change)) }
 
 // Rehash recomputes every hash, the shards in parallel.
 func (t *Trie) Rehash() {
-	parallel.ForEach(ShardCount, ShardCount, func(index int) { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
+	// With one goroutine for each core, some cores would be idle during the last shards.
+	var shards sync.WaitGroup
+	for index := range t.shards {
+		shards.Go(func() { t.shards[index].hash = t.rehashSubtree(t.shards[index].reference) })
+	}
+	shards.Wait()
 	for index := range t.shards {
 		t.top.setShardRoot(index, t.shards[index].subtree)
 	}
