@@ -17,6 +17,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Reports of unconfirmed views](reports.md)
 - Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
 - Bug: [A held violation query delayed the report of another view](bug-report-behind-a-violation-query.md)
+- Bug: [A simulated victim left before it had sent its receipts](bug-simulated-victim-leaves-early.md)
 - [A provider that withholds its checkpoints](withheld-checkpoints.md)
 - Bug: [Concurrent reads on a slow link stopped a client](bug-accumulating-views.md)
 - Bug: [An aggregator never deleted the data of earlier logs](bug-aggregator-keeps-old-generations.md)

@@ -305,6 +305,8 @@ func (c *client) finishClose(sealErr error) {
 		if c.hasConvictingReceipts() {
 			w.countEvent("victim's session for refused receipts")
 		}
+	case c.hasSilentRelays && c.hasConvictingReceipts():
+		// Nor to one that leaves before it has sent them, although a relay has passed on its view. It must convict in a later session.
 	case w.plan.clientsLeave && c.writer == nil:
 		c.isOffline = c.findUncoveredOperation() == nil
 	}

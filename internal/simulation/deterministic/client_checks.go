@@ -46,6 +46,8 @@ type sessionRecord struct {
 	hasLackedQuorum bool
 	// hasFailedUpload says that an aggregator has acknowledged an attestation without accepting its receipts.
 	hasFailedUpload bool
+	// hasSilentRelays says that a delivery has ended before its direct step, because f+1 members did not answer.
+	hasSilentRelays bool
 }
 
 func (w *world) newSessionRecord() sessionRecord {

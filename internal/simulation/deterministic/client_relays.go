@@ -18,6 +18,7 @@ func (d *delivery) advanceSchedule() {
 	relays, startsDirect, err := d.schedule.Advance(now)
 	if err != nil {
 		w.countEvent("silent relays")
+		c.hasSilentRelays = true
 		c.statusChecks.await(c.statusChecks.tracker.StartAfterFailure, func(error) {})
 		d.finishCollection()
 		return
