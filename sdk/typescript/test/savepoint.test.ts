@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { addCall } from "../src/client/outbox/call.js";
 import { createOutbox, type OutboxConfig } from "../src/client/outbox/outbox.js";
+import { changeQueue } from "../src/client/outbox/queue.js";
 import type { OwnWrite } from "../src/client/outbox/record.js";
 import { createSavepoint } from "../src/client/outbox/savepoint.js";
 import { insertWrite, releaseWrite } from "../src/client/outbox/table.js";
@@ -46,4 +47,16 @@ test("a savepoint copies only the calls that change", () => {
   assert.ok(outbox.savedFields.size < 10, `the savepoint has ${outbox.savedFields.size} objects`);
   rollBack();
   assert.equal(changed.isWoken, undefined);
+});
+
+test("a savepoint copies only the queues that an event uses", () => {
+  const outbox = createFullOutbox();
+  const changed = changeQueue(outbox, "changed");
+  for (let count = 0; count < 100; count++) changeQueue(outbox, `${count}`);
+  const rollBack = createSavepoint(outbox);
+  changed.retryingCalls.add(addCall(outbox, {}));
+  changeQueue(outbox, "added");
+  assert.ok(outbox.savedFields.size < 10, `the savepoint has ${outbox.savedFields.size} objects`);
+  rollBack();
+  assert.deepEqual([changed.retryingCalls.size, outbox.queues.size], [0, 101]);
 });

@@ -1,5 +1,5 @@
 import { runDetached, Scope } from "../concurrency/scope.js";
-import { KeyedMutex } from "../concurrency/semaphore.js";
+import { KeyedMutex, Semaphore } from "../concurrency/semaphore.js";
 import { checkInteger, hasCode, TallyrodError } from "../errors.js";
 import { ZERO_HASH } from "../protocol/bytes.js";
 import { isFulfilled } from "../protocol/check.js";
@@ -33,6 +33,8 @@ import { endRequest, type Sender } from "./send.js";
 
 /** How long a call that has ended waits to learn whether its write is stored. */
 const COMMIT_GRACE_MS = 2000;
+/** Bounds the puts that read a version. It is four times what the exchanger sends at once. */
+const MAX_READING_PUTS = 64;
 
 /** One put, or one deletion if `value` is undefined. The publisher owns `value`. */
 export type KeyChange = Pick<Mutation, "key" | "value" | "expectedVersion">;
@@ -47,6 +49,8 @@ function explainUnsigned(task: Task | undefined, error: unknown): unknown {
 export class Publisher {
   /** Keeps the calls of a key in order until the core has them. */
   readonly #mutex = new KeyedMutex();
+  /** Each running request slows every transaction of the outbox, so further puts wait without one. */
+  readonly #readingPuts = new Semaphore(MAX_READING_PUTS);
 
   constructor(
     private readonly context: Context,
@@ -141,8 +145,17 @@ export class Publisher {
     const deleteCall = () => outbox.core.runningCalls.delete(coreCall);
     let result: CallResult | undefined;
     const pollUntilDone = async () => {
-      for (;;) {
-        const { isDone, request, wakeAt } = await sender.pollCall(writeCall, () => (result = getResult(coreCall)));
+      const pollCall = () => sender.pollCall(writeCall, () => (result = getResult(coreCall)));
+      const readVersion = async () => {
+        const polled = await pollCall();
+        if (polled.request?.kind !== "read") return polled;
+        await sender.performRequest(writeCall, polled.request);
+        return undefined;
+      };
+      const [task] = coreCall.tasks;
+      let first = task?.value && !task.keyQueue.isVersionRecent ? await this.#readingPuts.run(readVersion, call.scope) : undefined;
+      for (; ; first = undefined) {
+        const { isDone, request, wakeAt } = first ?? (await pollCall());
         if (isDone) return (deleteCall(), result ?? {});
         await (request ? sender.performRequest(writeCall, request) : sender.waitForWakeup(call.scope, () => !!coreCall.isWoken, wakeAt));
       }

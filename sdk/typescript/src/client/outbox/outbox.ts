@@ -7,6 +7,7 @@ import type { OutboxCall } from "./call.js";
 import type { Forcing } from "./forcing.js";
 import { type Backoff, type KeyQueue, settleQueues } from "./queue.js";
 import type { OwnWrite } from "./record.js";
+import type { OutboxRequest } from "./request.js";
 import { VersionCache } from "./versions.js";
 
 /** Every bound and delay of an outbox. */
@@ -89,6 +90,7 @@ export interface Outbox extends OutboxConfig {
   sentCount: number;
   /** The driver adds a call before its first event, and deletes it after its last. */
   runningCalls: Set<OutboxCall>;
+  runningRequests: Set<OutboxRequest>;
   /** Says that a background call must be polled. The driver clears it. */
   isBackgroundWoken: boolean;
   /** In order of creation. */
@@ -131,6 +133,7 @@ export function createOutbox(config: OutboxConfig): Outbox {
     nextSequence: 0,
     sentCount: 0,
     runningCalls: new Set(),
+    runningRequests: new Set(),
     isBackgroundWoken: false,
     forcings: new Set(),
     isForcingWoken: false,

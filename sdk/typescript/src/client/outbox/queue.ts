@@ -7,6 +7,7 @@ import { awaitsCopy, findHeldVersion, getLimit } from "./forced-copy.js";
 import { type Forcing, settleForcings } from "./forcing.js";
 import type { Outbox } from "./outbox.js";
 import { awaitsCondition, insertBySequence, isSigned, mayApply, NO_SIGNATURE, omitElement, type OwnWrite } from "./record.js";
+import { changeQueues, trackAccesses } from "./savepoint.js";
 import { evictFinished, removeWrite, setState } from "./table.js";
 
 /** When the next attempt may start, and the delay after that one. */
@@ -62,17 +63,19 @@ export function postponeRetry(outbox: Outbox, backoff: Backoff): void {
 
 /** Returns the queue of `key`, which is settled before the event ends. */
 export function changeQueue(outbox: Outbox, key: string): KeyQueue {
-  const queue = outbox.queues.get(key) ?? {
-    ...INITIAL_RETRY_STATE,
-    key,
-    pendingWrites: [],
-    stoppedWrites: [],
-    waitingTasks: [],
-    forcings: [],
-    retryingCalls: new Set(),
-    version: 0,
-  };
-  outbox.queues.set(key, queue);
+  const queue =
+    outbox.queues.get(key) ??
+    trackAccesses(outbox, {
+      ...INITIAL_RETRY_STATE,
+      key,
+      pendingWrites: [],
+      stoppedWrites: [],
+      waitingTasks: [],
+      forcings: [],
+      retryingCalls: new Set(),
+      version: 0,
+    });
+  if (!outbox.queues.has(key)) changeQueues(outbox).set(key, queue);
   outbox.unsettledQueues.add(queue);
   return queue;
 }
@@ -159,7 +162,7 @@ export function settleQueues(outbox: Outbox): void {
       if (woken?.waitingTask) woken.waitingTask.parentCall.isWoken = true;
     if (nextTask && (isNext(outbox, nextTask) || isBehindCopy(nextTask))) nextTask.parentCall.isWoken = true;
     outbox.isBackgroundWoken ||= needsResend(queue) || needsSearch(queue);
-    if (listUnresolved(queue).length + queue.forcings.length === 0 && !nextTask && !queue.isBusy) outbox.queues.delete(queue.key);
+    if (listUnresolved(queue).length + queue.forcings.length === 0 && !nextTask && !queue.isBusy) changeQueues(outbox).delete(queue.key);
     outbox.unsettledQueues.delete(queue);
     evictFinished(outbox);
   }

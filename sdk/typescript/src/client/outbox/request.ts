@@ -149,6 +149,7 @@ function startRequest(
     ...fields,
   };
   for (const queue of request.busyQueues) queue.isBusy = true;
+  outbox.runningRequests.add(request);
   return { request: (call.runningRequest = request) };
 }
 

@@ -60,6 +60,7 @@ export function finishRequest(outbox: Outbox, call: OutboxCall): OutboxRequest {
     sent.runningSend = undefined;
     changeQueue(outbox, sent.write.key);
   }
+  outbox.runningRequests.delete(request);
   call.runningRequest = undefined;
   return request;
 }
