@@ -506,6 +506,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A migration could lose a confirmed write after disk losses](bug-wiped-members-give-last-heads.md)
 - Bug: [An outage during a migration leaves an unconfirmed checkpoint `unverified`](bug-unconfirmed-checkpoint-of-a-frozen-log.md)
 - Bug: [A member with an empty disk blocked the migration of a split log](bug-wiped-member-blocks-a-split-migration.md)
+- Bug: [One replica without the ledger left a retired log `unverified`](bug-replica-signs-for-a-retired-log.md)
 - Bug: [A log that was retired while empty stayed `unverified`](bug-log-retired-while-empty.md)
 - Bug: [A deletion that a migration had applied was forced again](bug-forced-deletion-repeats-after-migration.md)
 - Bug: [One aggregator could stall a migration after the retirement](bug-invented-head-stalled-a-migration.md)

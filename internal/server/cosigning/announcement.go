@@ -29,7 +29,18 @@ type announcement struct {
 	hasEvidence bool
 	// quorum is the latest, or empty.
 	quorum quorum
+	// retirement is nil unless the sender has signs_unconfirmed, and knows that the log is retired.
+	retirement *retirementNotice `sample:"-"`
 }
+
+// retirementNotice stops the early signing of a replica that lacks the ledger. The leader must commit to the largest checkpoint before the log freezes.
+type retirementNotice struct {
+	// checkpoint is the sender's latest, or nil.
+	checkpoint *protocol.Checkpoint
+}
+
+// Code implements wire.Message.
+func (n *retirementNotice) Code(c *wire.Codec) { wire.Optional(c, &n.checkpoint) }
 
 // Code implements wire.Message.
 func (a *announcement) Code(c *wire.Codec) {
@@ -39,6 +50,7 @@ func (a *announcement) Code(c *wire.Codec) {
 	c.Uint(&a.agreedSize)
 	c.Uint(&a.replayedSize)
 	wire.List(c, (*[]protocol.Cosignature)(&a.quorum), protocol.MaxGroupSize)
+	wire.Trailing(c, &a.retirement)
 }
 
 // failover decides whether a follower streams. While the leader announces a partition from the aggregators or a stalled head, every
@@ -88,6 +100,11 @@ func (c *Core[Held]) ReceiveAnnouncement(now time.Duration, data []byte) {
 		c.status.ReplayedSize = min(received.replayedSize, logSize)
 	}
 	c.early.hasEvidence = c.early.hasEvidence || received.hasEvidence
+	if notice := received.retirement; notice != nil {
+		if c.early.isRetired = true; notice.checkpoint != nil {
+			c.adoptCheckpoint(*notice.checkpoint)
+		}
+	}
 	if len(received.quorum) > 0 {
 		c.addQuorum(received.quorum)
 	}
@@ -101,6 +118,12 @@ func (c *Core[Held]) sendAnnouncement() {
 	}
 	if len(c.quorums) > 0 {
 		next.quorum = c.quorums[len(c.quorums)-1]
+	}
+	if c.early.announcesRetirement() {
+		next.isPartitioned = next.isPartitioned || !c.isStreaming // It must not look like a follower that streams.
+		if next.retirement = new(retirementNotice); c.status.Checkpoint.Size > 0 {
+			next.retirement.checkpoint = new(c.status.Checkpoint)
+		}
 	}
 	c.effects.Announcement, c.announcementTime = wire.Encode(&next), c.now
 }

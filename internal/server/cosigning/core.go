@@ -210,7 +210,7 @@ func (c *Core[Held]) isStalled() bool {
 func (c *Core[Held]) Tick(now time.Duration) {
 	c.now = now
 	c.failover.addSizeSample(c.head.Size)
-	if c.advance(); c.isStreaming && now >= c.announcementTime+announcementInterval {
+	if c.advance(); (c.isStreaming || c.early.announcesRetirement()) && now >= c.announcementTime+announcementInterval {
 		c.sendAnnouncement()
 	}
 }

@@ -10,13 +10,17 @@ import (
 // earlySigning has the reasons for which a replica signs checkpoints that are not confirmed (journal/signing-last.md).
 type earlySigning struct {
 	isConfigured bool
-	// isLogActive says that the ledger's tip is known and shows no retirement.
-	isLogActive bool
+	// hasLedger says that the ledger's tip is known, and isRetired that a tip has shown the retirement to this replica or another.
+	hasLedger, isRetired bool
 	// hasEvidence says that this replica or another has verified evidence against the log, or that a conviction is final.
 	hasEvidence bool
 }
 
-func (e earlySigning) isAllowed() bool { return e.hasEvidence || (e.isConfigured && e.isLogActive) }
+func (e earlySigning) isAllowed() bool {
+	return e.hasEvidence || (e.isConfigured && e.hasLedger && !e.isRetired)
+}
+
+func (e earlySigning) announcesRetirement() bool { return e.isConfigured && e.isRetired }
 
 // SetSignsUnconfirmed takes the provider's choice to sign without waiting for the aggregators. It applies from the first SetLedger until the log's retirement.
 func (c *Core[Held]) SetSignsUnconfirmed(isEnabled bool) { c.early.isConfigured = isEnabled }
@@ -26,7 +30,8 @@ func (c *Core[Held]) SignsUnconfirmed() bool { return c.early.isAllowed() }
 
 // SetLedger takes the audit of this log at the ledger's tip and in its final block.
 func (c *Core[Held]) SetLedger(tip, final *contract.LogState) {
-	c.early.hasEvidence, c.early.isLogActive = c.early.hasEvidence || final.ConvictionCount > 0, !tip.Retired
+	c.early.hasEvidence = c.early.hasEvidence || final.ConvictionCount > 0
+	c.early.hasLedger, c.early.isRetired = true, c.early.isRetired || tip.Retired
 	c.adoptCheckpoint(tip.LatestCommitment().Checkpoint)
 	for _, view := range tip.Views {
 		c.adoptCheckpoint(view.Checkpoint)

@@ -17,6 +17,7 @@ var retirementSchedules = []auditSchedule{
 	{name: "unconfirmed checkpoint without an outage", run: func(d *adversary) { d.attestUnconfirmedCheckpoint(func() {}) }},
 	{name: "restart without the ledger after the freeze", run: (*adversary).restartServersAfterFreeze},
 	{"empty disk and restarts after a split", "split aggregators", (*adversary).replaceDiskAfterSplit},
+	{name: "follower without the ledger until after the freeze", run: (*adversary).cutFollowerFromLedger},
 }
 
 func (p *plan) applyRetirementSchedule(seed uint64, random *rand.Rand) {
@@ -77,6 +78,18 @@ func (d *adversary) restartServersAfterFreeze() {
 			w.cutLinks(r.process, w.network.processes[:len(w.validators)], epochBlocks)
 			w.crashProcess(r.process, 1)
 		}
+	})
+}
+
+// cutFollowerFromLedger attests the latest checkpoint of any replica once the log is frozen.
+func (d *adversary) cutFollowerFromLedger() {
+	const cutSlots = 4 * epochBlocks
+	w := d.world
+	index := slices.IndexFunc(w.cluster.replicas, func(r *serverReplica) bool { return r.replication.GetStatus().Leader != r.key })
+	w.countEvent("follower without the ledger at a retirement")
+	w.cutLinks(w.cluster.replicas[index].process, w.network.processes[:len(w.validators)], cutSlots)
+	w.runWhen(func() bool { return isFrozen(w.observer.getFinal().getLog()) }, func() {
+		d.attestToAll([]protocol.Observation{{Checkpoint: w.main.checkpoint}})
 	})
 }
 

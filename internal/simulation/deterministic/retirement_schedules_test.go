@@ -35,6 +35,11 @@ func TestRestartedServersSignNothingForAFrozenLog(t *testing.T) {
 	testutil.RequireNoError(t, runRetirementSchedule(t, 2, "restart of a frozen log's servers"))
 }
 
+func TestFollowerWithoutTheLedgerSignsNothingForAFrozenLog(t *testing.T) {
+	t.Parallel()
+	testutil.RequireNoError(t, runRetirementSchedule(t, 4, "follower without the ledger at a retirement"))
+}
+
 func TestSplitLogIsRetiredWithoutAMemberThatCannotCatchUp(t *testing.T) {
 	t.Parallel()
 	const eventName = "retirement without a member that is catching up"
@@ -45,6 +50,7 @@ func TestSplitLogIsRetiredWithoutAMemberThatCannotCatchUp(t *testing.T) {
 
 // retirementMutants each let a server sign a checkpoint that no commitment can cover.
 var retirementMutants = map[string]mutant{
-	"signs_unconfirmed_for_a_retired_log":  {Rule, []patch{{"internal/server/cosigning/signing.go", "!tip.Retired", "true"}}},
-	"signs_unconfirmed_without_the_ledger": {Rule, []patch{{"internal/server/cosigning/signing.go", "c.early.isConfigured = isEnabled", "c.early.isConfigured, c.early.isLogActive = isEnabled, true"}}},
+	"retirement_is_not_announced":          {Progress, []patch{{"internal/server/cosigning/signing.go", "return e.isConfigured && e.isRetired", "return false"}}},
+	"signs_unconfirmed_for_a_retired_log":  {Rule, []patch{{"internal/server/cosigning/signing.go", " && !e.isRetired", ""}}},
+	"signs_unconfirmed_without_the_ledger": {Rule, []patch{{"internal/server/cosigning/signing.go", " && e.hasLedger", ""}}},
 }
