@@ -14,6 +14,7 @@ var (
 	// ErrUnauthorized reports that the signing key may not write the key. The write will never be applied.
 	ErrUnauthorized = clienterror.ErrUnauthorized
 	// ErrConflict reports proof that the key's version is not the expected one. The write will never be applied.
+	// A put without a condition gets it if a later deletion of its key by the same client was forced first.
 	ErrConflict = clienterror.ErrConflict
 	// ErrUnknownOutcome reports a write that may or may not have been applied. It stays in the outbox and is retried.
 	ErrUnknownOutcome = clienterror.ErrUnknownOutcome
