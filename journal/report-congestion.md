@@ -13,7 +13,7 @@ It did not drain. An answered session was evicted and dialed again for its next 
 | --- | --- |
 | The second member is still asked after 2.75 s | A faulty member that accepts and stalls looks like a busy one. That dial is closed once the report is answered |
 | After f + 1 late or dropped members, each attempt waits 2 to 6 s, and asks the provider first | One of them is honest, so a third dial adds no safety |
-| A late member that answers first gets the next report | It has the connection |
+| A late member that answers first gets the next report, unless it alone has caused a pause | It has the connection. But an independent, model-run test kept a client paused for good with one slow member, so that now happens once in a session |
 | An answer after over 1 s pauses the session's *reads* for 12 to 24 times the excess, up to 30 s | Pausing before the read delays no report. Delay is the one signal that a browser has too |
 | A confirmation from the provider ends the pause, but not twice in a row | Recovery needs the first. Otherwise the provider answers the probes and withholds on reads |
 

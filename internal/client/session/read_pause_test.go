@@ -8,8 +8,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// readThroughMember makes a read that a member confirms after delay.
-func (h *harness) readThroughMember(delay time.Duration) {
+// readThroughMember makes a read that a member confirms after delay, and returns that member.
+func (h *harness) readThroughMember(delay time.Duration) int {
 	h.t.Helper()
 	call := h.readKey(session.PolicyRequire, "key")
 	request := h.takeReport()
@@ -18,6 +18,7 @@ func (h *harness) readThroughMember(delay time.Duration) {
 	answer.Acknowledgments[0].Confirmation = h.confirmView(request.Message.View.TreeHead, 0, 1, 2)
 	h.finishReport(request, answer)
 	expectEqual(h.t, "outcome", describeOutcome(call), "confirmed")
+	return request.Member
 }
 
 func (h *harness) startRequiredRead() error {
@@ -75,4 +76,13 @@ func TestRequiredReportBacksOffOnceAnHonestMemberDropsIt(t *testing.T) {
 	}
 	h.confirmProbe()
 	expectEqual(t, "needs reports after the provider's confirmation", h.NeedsReports(), false)
+}
+
+func TestMemberThatCausesAPauseGetsNoFurtherReport(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	slow := h.readThroughMember(2400 * time.Millisecond)
+	h.advanceClock(30 * time.Second)
+	if next := h.readThroughMember(0); next == slow {
+		t.Errorf("member %d has both reports; expected another one after the pause", slow)
+	}
 }

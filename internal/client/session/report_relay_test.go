@@ -92,9 +92,9 @@ func TestFailedRelayIsSkippedWhileAMemberAnswers(t *testing.T) {
 
 func TestLateMemberThatAnswersFirstGetsTheNextReport(t *testing.T) {
 	h := newHarness(t, manualConfig)
-	h.readKey(session.PolicyRequire, "first")
+	h.readKey(session.PolicyWait, "first")
 	late := h.takeReport()
-	h.advanceClock(3 * time.Second)
+	h.advanceClock(2 * time.Second)
 	abandoned, answer := h.takeReport(), buildAnswer(late, protocol.ViewMatched)
 	answer.Acknowledgments[0].Confirmation = h.confirmView(late.Message.View.TreeHead, 0, 1, 2)
 	h.finishReport(late, answer)

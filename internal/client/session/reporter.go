@@ -301,14 +301,7 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	request.attempt.isBusy = request.attempt.isBusy || result.IsOverloaded || (result.signed != result.matched && !result.hasEvidence && !sent.isDelivered())
 	c.markReported(sent)
 	if wasOpen && !sent.isOpen() && result.signed != 0 {
-		if r.attempt != request.attempt { // A late member has its connection, and the next one may not.
-			r.member = len(sent.cosigners.Group) + request.Member
-		}
-		if sent.isRequired && sent.hasOverloadedMember() {
-			c.recordSlowReport(now, sent, maxReadPause)
-		} else if sent.isRequired && now > request.attempt.slowAt {
-			c.recordSlowReport(now, sent, now-request.attempt.slowAt)
-		}
+		c.recordAnswerTime(now, request)
 	}
 	if request.attempt.pendingCount--; r.attempt == request.attempt && r.attempt.pendingCount == 0 {
 		c.endAttempt(now)
@@ -317,6 +310,21 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 		c.applyReports(now)
 	}
 	c.advanceReports(now)
+}
+
+// recordAnswerTime selects the member for the next report, after the answer to request has closed this one.
+func (c *Core) recordAnswerTime(now time.Duration, request *ReportRequest) {
+	r, sent, answering := &c.reporter, request.report, len(request.Cosigners.Group)+request.Member
+	switch {
+	case sent.isRequired && sent.hasOverloadedMember():
+		r.member = answering
+		c.recordSlowReport(now, sent, maxReadPause)
+	case sent.isRequired && now > request.attempt.slowAt:
+		r.member = answering + 1 // A faulty member would cause each further pause too.
+		c.recordSlowReport(now, sent, now-request.attempt.slowAt)
+	case r.attempt != request.attempt:
+		r.member = answering // It has its connection, and the next one may not.
+	}
 }
 
 // needsTrust reports whether the answers decide the calls only if their signers are in force.

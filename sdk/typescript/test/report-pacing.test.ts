@@ -72,7 +72,7 @@ test("a provider that holds the query for notices moves no deadline, and a third
     await stop();
   }));
 
-test("a late answer ends the request to the next member, keeps its own member, and pauses the reads", (context) =>
+test("a late answer ends the request to the next member and pauses the reads, and another member gets the next report", (context) =>
   runInVirtualTime(context, async () => {
     const { confirmer, network, listRequests, stop } = assembleReporter(context, {
       "/v1/report": async (request) => (await (Date.now() < 1000 ? sleep(3000) : waitForAbort(request)), new Uint8Array()),
@@ -87,7 +87,7 @@ test("a late answer ends the request to the next member, keeps its own member, a
     assert.ok(resumedAt >= 18_000 && resumedAt <= 33_001 && listRequests("/v1/confirmation").length >= 3, `resumed at ${resumedAt} ms`);
     confirmer.addView({ ...requiredView, checkpoint: { ...checkpoint, size: 2 } }, []);
     await sleep(10);
-    assert.equal(getElement(listRequests("/v1/report"), 2).host, getElement(listRequests("/v1/report"), 0).host);
+    assert.notEqual(getElement(listRequests("/v1/report"), 2).host, getElement(listRequests("/v1/report"), 0).host);
     await stop();
   }));
 

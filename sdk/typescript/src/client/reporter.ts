@@ -186,10 +186,11 @@ export class Reporter {
     if (this.#failureCount > 0 && !this.#isOverloaded && !this.#isClosing) runDetached(this.#queryNotices(attempt));
     const slowAt = now + READ_PAUSE_DELAY_MS + receiptCount * UPLOAD_MS_PER_RECEIPT;
     const onClosed = (report: Report, sender: number) => {
-      // A late member has its connection, and the next one may not.
-      if (this.#attempt !== attempt) this.#rank = order.indexOf(sender);
-      const excessMs = report.hasHonestMember(report.overloaded) ? Infinity : performance.now() - slowAt;
-      if (report.isRequired && excessMs > 0) this.pause.start(report.cosigners.log.id, report.view, excessMs);
+      const isOverloaded = report.hasHonestMember(report.overloaded);
+      const excessMs = !report.isRequired ? 0 : isOverloaded ? Infinity : performance.now() - slowAt;
+      if (excessMs > 0) this.pause.start(report.cosigners.log.id, report.view, excessMs);
+      // A faulty member would cause each further pause too. Otherwise a late member has its connection, and the next one may not.
+      if (excessMs > 0 || this.#attempt !== attempt) this.#rank = order.indexOf(sender) + (excessMs > 0 && !isOverloaded ? 1 : 0);
     };
     const requests = attempt.flatMap((report) => {
       report.round.add(member);
