@@ -69,7 +69,7 @@ type RelayConfig struct {
 //
 // The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
 // would lengthen, so the next member's relay follows it. f+1 include an honest one, and no quorum is left without them.
-// While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none.
+// While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none unless the provider has failed for good.
 // Once a relay is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
 type RelaySchedule struct {
 	RelayConfig
@@ -83,7 +83,7 @@ type RelaySchedule struct {
 	isDeferrable bool
 	// relays are those that have been asked.
 	relays []relayState
-	// The next member is asked at memberAt. The first waits until dialAt if it needs a dial.
+	// The next member is asked at memberAt. The first waits until dialAt if it needs a dial, which is 0 unless the provider may still answer a deferrable request.
 	memberAt, dialAt time.Duration
 	// turnsEndAt is when the direct step may start, and endAt when the schedule fails without it.
 	turnsEndAt, endAt                 time.Duration
@@ -152,7 +152,7 @@ func (s *RelaySchedule) Advance(now time.Duration) (relays []int, startsDirect b
 
 func (s *RelaySchedule) addMember(now time.Duration) {
 	if len(s.relays) == 1 {
-		if s.isDeferrable && s.AreMembersOverloaded() {
+		if s.isDeferrable && s.dialAt > 0 && s.AreMembersOverloaded() {
 			s.memberAt, s.endAt = Never, s.dialAt
 			return
 		}

@@ -60,7 +60,7 @@ func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
 		{false, true, 4, 0, session.Never, "busy busy unreachable overloaded", "member 0s, member 3.5s, end 8.5s"},
 		{false, true, 4, 0, session.Never, "busy failed overloaded", "member 0s, direct 0s"},
 		{true, true, 4, 0, session.Never, "busy overloaded", "end 4s"},
-		{true, true, 4, 0, session.Never, "failed overloaded", "end 0s"},
+		{true, true, 4, 0, session.Never, "unreachable silent silent overloaded", "member 0s, member 4s, end 9s"},
 	} {
 		h := newHarness(t, manualConfig)
 		if h.readConfirmed(); !test.isConfirmed {

@@ -25,7 +25,8 @@ const (
 	membersDelay, membersJitter = 4 * time.Second, time.Second
 	// A busy relay is asked again after one to two retry delays. Those double up to maxRetryDelay, from minRetryDelay in an urgent check.
 	minRetryDelay, backgroundRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second, 2 * time.Second
-	// With MembersOverloaded, each retry has overloadRetryDelay, and each turn after the provider's one to two overloadTurnDivisor-ths of an epoch.
+	// With MembersOverloaded, each retry has overloadRetryDelay, and the first f aggregators twice their turn.
+	// Each later relay has one to two times an epoch divided by overloadTurnDivisor.
 	overloadRetryDelay, overloadTurnDivisor = 6 * time.Second, 4
 	// validatorTimeout does not include the round trips.
 	validatorTimeout = 2 * time.Second
@@ -50,6 +51,7 @@ var ErrNotSigned = errors.New("too few validators signed the log's status for th
 var ErrRefused = errors.New("the validators are overloaded")
 
 // errDeferred ends a check that the provider has failed, if the status is still valid and the members are overloaded. It does not count either.
+// No caller of Start gets it, because the result of that decides whether an unconfirmed response reaches the application.
 var errDeferred = fmt.Errorf("the provider relays no status, and the aggregators are slow: %w", ErrRefused)
 
 var errExpired = errors.New("the relayed status is over an epoch old")
@@ -90,6 +92,8 @@ type Check struct {
 
 	// isUrgent says that a caller of Start waits.
 	isAwaited, isUrgent, countsIfFailed bool
+	// hasOverload says that the provider's turn has ended with MembersOverloaded.
+	hasOverload bool
 	// latestSource was asked last, with the Request.number latestRequest.
 	latestSource  Source
 	latestRequest int
@@ -196,10 +200,14 @@ func (t *Tracker) findOrStartCheck(now time.Time) *Check {
 	return t.startCheck(now)
 }
 
+func (t *Tracker) getMemberDelay(check *Check) time.Duration {
+	return check.addJitter(membersDelay, membersJitter) / time.Duration(t.GetMemberCount())
+}
+
 // awaitCheck lets check, which is the latest, ask other nodes after the provider's turn of providerDelay.
 func (t *Tracker) awaitCheck(now time.Time, check *Check, providerDelay time.Duration) *Check {
 	if check.memberDelay == 0 {
-		check.memberDelay = check.addJitter(membersDelay, membersJitter) / time.Duration(t.GetMemberCount())
+		check.memberDelay = t.getMemberDelay(check)
 	}
 	if check.isInProviderTurn() && (!check.isAwaited || providerDelay < check.hedgeAge-GetAge(now, check.hedgeStart)) {
 		check.isAwaited, check.hedgeStart, check.hedgeAge = true, now, providerDelay
@@ -234,13 +242,13 @@ func (t *Tracker) askNextSource(now time.Time) {
 	check := t.latest
 	if check.isInProviderTurn() {
 		switch load := t.GetMemberLoad(); {
-		case load == MembersOverloaded && !t.Validity.IsExpired(now):
+		case load == MembersOverloaded && !check.isUrgent && !t.Validity.IsExpired(now):
 			check.Err, check.retries = errDeferred, nil
 			t.finishCheck(now, check)
 			return
 		case load == MembersOverloaded:
-			turn := t.Ledger.EpochDuration() / overloadTurnDivisor
-			check.memberDelay = check.addJitter(turn, turn)
+			check.memberDelay = 2 * t.getMemberDelay(check)
+			check.hasOverload = true
 		case load == MembersSilent && t.Validity.IsExpired(now):
 			check.memberDelay = hedgeDelay
 		}
@@ -252,6 +260,11 @@ func (t *Tracker) askNextSource(now time.Time) {
 		t.sendRequest(now, SourceAggregator)
 		check.askedMemberCount++
 		check.hedgeStart, check.hedgeAge = now, check.memberDelay
+		// One of the first f may feign the overload, so only the last has a long turn. The validator's relay has one too.
+		if turn := t.Ledger.EpochDuration() / overloadTurnDivisor; check.hasOverload && check.askedMemberCount == t.GetMemberCount() {
+			check.memberDelay = check.addJitter(turn, turn)
+			check.hedgeAge = check.memberDelay
+		}
 		// Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
 		if remaining := t.Validity.expiryAge - GetAge(now, t.Validity.checkedAt); check.askedMemberCount == t.GetMemberCount() && remaining > check.hedgeAge {
 			check.hedgeAge = check.addJitter(check.hedgeAge, min(remaining-check.hedgeAge, t.Ledger.EpochDuration()/2))
@@ -372,7 +385,7 @@ func (t *Tracker) finishCheck(now time.Time, check *Check) {
 	if check.IsFinished, t.effects.Finished = true, check; check.Err != nil {
 		check.resultTime = now
 	}
-	if check.Err != nil && check.isAwaited {
+	if check.Err != nil && check.isAwaited && !errors.Is(check.Err, errDeferred) {
 		t.backoffStart, t.backoff = now, check.addJitter(t.Ledger.EpochDuration()/2, t.Ledger.EpochDuration()/2)
 	} else if check.Err == nil {
 		t.backoff = 0

@@ -91,19 +91,19 @@ func TestOutageOfAllNodesBacksOffTheDials(t *testing.T) {
 	}
 }
 
-func TestOverloadedAggregatorsGetNoCheckWhileTheStatusIsValid(t *testing.T) {
+func TestOverloadedAggregatorsGetNoBackgroundCheckWhileTheStatusIsValid(t *testing.T) {
 	for _, err := range []error{ErrBusy, errRefused, nil} {
 		h := newSessionHarness(t)
 		h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
-		startAndRenew := func(now time.Time) *Check { h.Renew(now); return h.Start(now) }
+		startAndRenew := func(now time.Time) *Check { h.Renew(now); return h.StartAfterFailure(now) }
 		times := h.runOutage(epochDuration-2*time.Second, startAndRenew, func(Source) error { return err })
-		h.expect("only the provider is asked, every 10 s", len(times) == 1 && len(times[SourceProvider]) == 3)
+		h.expect("only the provider is asked, at most every 10 s", len(times) == 1 && len(times[SourceProvider]) <= 3)
 		h.expect("no deferred check counts", h.Validity.IsExpired(h.now))
-		times = h.runOutage(7*time.Second, startAndRenew, func(source Source) error {
+		times = h.runOutage(4*time.Second, h.Renew, func(source Source) error {
 			return map[Source]error{SourceProvider: err, SourceAggregator: ErrUnreachable}[source]
 		})
-		h.expect("an expired status costs one dial and one retry", h.latest.askedMemberCount == 1 && len(times[SourceAggregator]) <= 2)
-		times = h.runOutage(epochDuration, startAndRenew, func(Source) error { return nil })
+		h.expect("an expired status costs one dial", len(times[SourceAggregator]) == 1)
+		times = h.runOutage(epochDuration, h.Renew, func(Source) error { return nil })
 		h.expect("a feigned overload does not keep the client from the validators", len(times[SourceValidatorRelay]) > 0)
 	}
 }
@@ -149,4 +149,19 @@ func TestSearchWithAValidStatusAsksOneValidatorAtARandomTime(t *testing.T) {
 		}
 		newHarness(t).expect("under half ask it within 12 s", earlyCount < 100)
 	}
+}
+
+// A session returns an unconfirmed result after any failed check, so a deferral would hide a conviction or a retirement.
+func TestOneSlowMemberNeitherDefersNorHoldsAnUrgentCheck(t *testing.T) {
+	h := newSessionHarness(t)
+	h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
+	deferred := h.StartAfterFailure(h.now)
+	h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), ErrBusy)
+	h.expect("a background check is deferred", deferred.IsFinished)
+	check := h.Start(h.now)
+	h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), errRefused)
+	h.expectRequest(SourceAggregator, 0)
+	h.advance(5 * time.Second)
+	h.FinishRequest(h.now, h.expectRequest(SourceAggregator, 1), nil)
+	h.expect("the second member proves the status", check.IsFinished && check.Err == nil)
 }

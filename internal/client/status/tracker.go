@@ -100,6 +100,9 @@ func (t *Tracker) Prefetch(now time.Time) {
 
 // Start returns the running check, one that has just finished, or else a new one.
 func (t *Tracker) Start(now time.Time) *Check {
+	if t.latest != nil && errors.Is(t.latest.Err, errDeferred) {
+		t.latest = nil
+	}
 	check := t.findOrStartCheck(now)
 	t.endDeferral(now, check)
 	check.isUrgent = true

@@ -17,6 +17,7 @@ for (const [isDeferrable, behaviors, expected] of [
   [true, "busy busy busy", "member 4000, member 4000, end 4000"],
   [true, "busy busy failed", "member 4000, member 4000, direct 4000"],
   [true, "recovers", "relayed 3500"],
+  [true, "failed answers overloaded", "member 0, relayed 0"],
   [true, "busy overloaded", "end 4000"],
   [false, "busy busy busy overloaded", "member 0, member 3500, end 8500"],
   [true, "failed failed", "member 0, direct 0"],

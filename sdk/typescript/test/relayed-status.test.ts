@@ -75,18 +75,26 @@ test("a short outage of the provider or the ledger causes no dial while the stat
     }
   }));
 
-test("overloaded aggregators get no check while the status is valid", (context) =>
+test("overloaded aggregators get only urgent checks while the status is valid, and one of them cannot hold those", (context) =>
   runInVirtualTime(context, async () => {
-    const answer = () => (requests.length === 1 ? Promise.resolve() : Promise.reject(new StatusError(503, "", "")));
+    const answer = (name: string) =>
+      requests.length === 1 || name === "second" ? Promise.resolve() : Promise.reject(new StatusError(503, "", ""));
     const { checker, requests, scope } = createChecker(answer, 0, true, "overloaded");
-    for (let second = 0; second < 30; second++) {
-      await Promise.all([checker.check(true).catch(() => undefined), checker.waitUntilRecent(scope)]);
+    context.mock.method(Math, "random", () => 0);
+    for (let second = 0; second < 22; second++) {
+      await Promise.all([checker.check(false).catch(() => undefined), checker.waitUntilRecent(scope)]);
       await sleep(1000);
     }
-    assert.deepEqual(requests, ["provider 0", "provider 1000", "provider 11000", "provider 21000"]);
-    assert.ok(checker.isExpired);
-    await assert.rejects(checker.check(true));
-    assert.equal(listFirstRequests(requests).length, 5);
+    await checker.check(true);
+    assert.deepEqual(requests, [
+      "provider 0",
+      "provider 1000",
+      "provider 11000",
+      "provider 21000",
+      "provider 22000",
+      "first 22000",
+      "second 26000",
+    ]);
   }));
 
 test("a search with a valid status asks a quorum of validators only at the expiry", (context) =>

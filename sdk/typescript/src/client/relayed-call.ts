@@ -44,7 +44,7 @@ export interface RelayedCall<T> {
  *
  * The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
  * would lengthen, so the next member's relay follows it. f + 1 include an honest one, and no quorum is left without them.
- * While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none.
+ * While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none unless the provider has failed for good.
  * Once a relay is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
  */
 export function runRelayedCall<T>(network: Network, parent: Scope, call: RelayedCall<T>): Promise<T> {
@@ -100,7 +100,7 @@ export function runRelayedCall<T>(network: Network, parent: Scope, call: Relayed
         ? getElapsedMs() + (1 + jitter / 2) * MEMBER_STEPS * stepMs
         : Math.max(URGENT_STEPS * stepMs, providerTimeoutMs + MIN_MEMBER_STEPS * stepMs),
     );
-    const members = call.isDeferrable && isOverloaded() ? [] : network.listWitnesses();
+    const members = dialAt > 0 && isOverloaded() ? [] : network.listWitnesses();
     for (const [index, member] of members.entries()) {
       runDetached(askRelay(scope, member).then(resolve));
       const [now, remainingCount] = [getElapsedMs(), members.length - 1 - index];

@@ -25,7 +25,7 @@ const MEMBERS_JITTER_MS = 1000;
 const MIN_RETRY_DELAY_MS = 250;
 const BACKGROUND_RETRY_DELAY_MS = 1000;
 const MAX_RETRY_DELAY_MS = 2000;
-/** While the members are overloaded, each retry has this delay, and each turn after the provider's one to two of this fraction of an epoch. */
+/** While the members are overloaded, each retry has this delay, and the last aggregator and the validator one to two of this fraction of an epoch. */
 const OVERLOAD_RETRY_DELAY_MS = 6000;
 const OVERLOAD_TURN_FRACTION = 1 / 4;
 /** A deferred check is not repeated within this fraction of an epoch, unless the status expires. */
@@ -151,6 +151,8 @@ export class StatusChecker {
 
   /** Returns the result of the running check, of one that has just finished, or else of a new one. `isUrgent` says that a response waits for it. */
   check(isUrgent: boolean): Promise<void> {
+    // The result of an urgent check decides whether an unconfirmed response reaches the application, so it is never deferred.
+    if (isUrgent && this.#latest?.isDeferred) this.#latest = undefined;
     const check = this.#startCheck();
     check.isUrgent ||= isUrgent;
     if (isUrgent) return check.markNeeded().waitForResult(Math.min(this.sources.extendTimeout(URGENT_HEDGE_DELAY_MS), HEDGE_DELAY_MS));
@@ -263,17 +265,19 @@ export class StatusChecker {
       return requests[0];
     }
     const load = sources.getMemberLoad();
-    if (!isProven && load === "overloaded" && !this.isExpired) {
+    if (!isProven && load === "overloaded" && !check.isUrgent && !this.isExpired) {
       [check.isDeferred, check.resultAt] = [true, Date.now()];
       throw DEFERRED;
     }
     const relays = [...sources.listAggregators(), sources.getValidator()];
     let turnMs = (MEMBERS_DELAY_MS + check.jitter * MEMBERS_JITTER_MS) / (relays.length - 1);
-    if (load === "overloaded") turnMs = (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs;
+    if (load === "overloaded") turnMs *= 2;
     else if (check.hasShortTurns || (load === "silent" && this.isExpired)) turnMs = HEDGE_DELAY_MS;
     for (const [index, relay] of relays.entries()) {
       // Checks are frequent in an outage of the ledger, so they skip the relays for an epoch after one has reported it.
       if (isProven || getAgeMs(this.#outageReportedAt) < epochMs) break;
+      // One of the first f may feign the overload, so only the last has a long turn. The validator's relay has one too.
+      if (load === "overloaded" && index >= relays.length - 2) turnMs = (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs;
       // Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
       const [laterCount, remainingMs] = [relays.length - 1 - index, Math.max(this.#validityMs - getAgeMs(this.#checkedAt) - turnMs, 0)];
       const spareMs =
