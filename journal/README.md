@@ -113,6 +113,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Flash crowds, and outages behind edges](flash-crowd.md)
 - [The rest of a session's cost](response-batch.md)
 - [What a client may add to an overload](retry-budget.md)
+- [One budget for the dials to the provider](provider-dial-budget.md)
 - [Faults and ten times the load on separate machines](separate-machines.md)
 - [The server's cores](server-cores.md)
 - [Server CPU per operation](server-cpu.md)
@@ -150,6 +151,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Slow receipt uploads left an acknowledged attestation uncovered](bug-stalled-uploads-void-acknowledgments.md)
 - Bug: [Announced and stalled bodies excluded other requests](bug-stalled-uploads.md)
 - Bug: [A public authority's certificate stood in for an aggregator's key](bug-transport-trust.md)
+- Bug: [Recovery from a stall takes several times its length](bug-stall-causes-a-storm-of-dials.md)
+- Bug: [A client never reaches a working node](bug-client-never-reaches-a-working-node.md)
 - Bug: [Node.js rejected an honest response after a stall](bug-truncated-download-rejected.md)
 - Bug: [`verdicts` failed on a 1 Mbit/s link](bug-verdicts-on-slow-link.md)
 - Bug: [A withheld log overloads clients and aggregators (open)](bug-withheld-log-overload.md)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -104,5 +105,16 @@ func TestNewClientKeepsOneConnectionWhileAllEdgesAreBusy(t *testing.T) {
 		if connectionCount, _ := n.countTraffic(); connectionCount != 2 || n.servers[0].HasConnection() {
 			t.Errorf("the client made %d dials, and its first connection is open: %t; expected 2 and false", connectionCount, n.servers[0].HasConnection())
 		}
+	})
+}
+
+// Edges with many clients name retry times if none of them reaches a server, although the clients might.
+func TestFirstCallReachesAServerIfBothEdgesAreBusy(t *testing.T) {
+	runOnLink(t, 5, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 2 // indexed like n.replicas
+		n.replicas[0].status.Store(statusBusy)
+		n.replicas[1].status.Store(statusBusy)
+		_, err := n.sendRequest(Request{})
+		testutil.ExpectFailure(n.t, err)
 	})
 }
