@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/status"
 	"github.com/tallyrod/tallyrod/internal/net/transport"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // memberDials drives the status.DialMonitor of a Network.
@@ -14,17 +15,17 @@ type memberDials struct {
 	monitor status.DialMonitor
 }
 
-func (n *Network) recordMemberDial(start time.Time, stage transport.DialStage) {
+func (n *Network) recordMemberDial(member protocol.PublicKey, start time.Time, stage transport.DialStage) {
 	roundTrip, _ := n.roundTrip.Get()
 	n.memberDials.mutex.Lock()
 	defer n.memberDials.mutex.Unlock()
 	switch monitor := &n.memberDials.monitor; stage {
 	case transport.DialStarted:
-		monitor.StartDial(start)
+		monitor.StartDial(start, member)
 	case transport.DialAccepted:
 		monitor.RecordAcceptance(time.Now())
 	default:
-		monitor.FinishDial(time.Now(), start, roundTrip, stage == transport.DialEstablished, stage == transport.DialDropped)
+		monitor.FinishDial(time.Now(), start, member, roundTrip, stage == transport.DialEstablished, stage == transport.DialDropped)
 	}
 }
 

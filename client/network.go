@@ -199,7 +199,7 @@ func (n *Network) getNodeByKey(key nodeKey) (*routing.Node, error) {
 		target := key.Override(n.options.EndpointOverrides)
 		var onDial func(time.Time, transport.DialStage)
 		if key.kind == kindAuditor && !slices.Contains(n.genesis.Validators, key.Endpoint) {
-			onDial = n.recordMemberDial
+			onDial = func(start time.Time, stage transport.DialStage) { n.recordMemberDial(key.PublicKey, start, stage) }
 		}
 		connection, err := transport.NewClient(target, transport.ClientOptions{
 			Stream: n.options.Transport == TransportStream, MaxConnections: n.options.MaxConnections, PrefersOneConnection: true,

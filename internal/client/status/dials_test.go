@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // newSessionHarness returns a session with a valid status and no connection to an aggregator.
@@ -115,22 +117,24 @@ func TestDialMonitorTellsAnOverloadFromAnOutageAndFromOneSlowMember(t *testing.T
 		h.now = h.now.Add(delay)
 		h.expect(description, m.GetLoad(h.now, 0) == expected)
 	}
-	first := h.now
-	m.StartDial(first)
+	first, slow, fast := h.now, protocol.PublicKey{1}, protocol.PublicKey{2}
+	m.StartDial(first, slow)
 	expectLoad("a new dial is normal", time.Second, MembersNormal)
 	expectLoad("silence without a connection", time.Second, MembersSilent)
 	m.RecordAcceptance(h.now)
 	expectLoad("an overload during a slow handshake", 0, MembersOverloaded)
-	m.StartDial(h.now)
-	m.FinishDial(h.now, h.now, 0, true, false)
-	m.FinishDial(h.now, first, 0, false, true)
+	m.StartDial(h.now, fast)
+	m.FinishDial(h.now, h.now, fast, 0, true, false)
+	m.FinishDial(h.now, first, slow, 0, false, true)
 	expectLoad("a later fast dial ends it", time.Second, MembersNormal)
-	m.StartDial(h.now)
-	m.FinishDial(h.now, h.now, 0, false, false)
+	m.StartDial(h.now, slow)
+	expectLoad("the slow member cannot start it again", 2*time.Second, MembersNormal)
+	m.StartDial(h.now, fast)
+	m.FinishDial(h.now, h.now, fast, 0, false, false)
 	expectLoad("a refused dial changes nothing", 2*time.Second, MembersNormal)
-	m.StartDial(h.now)
+	m.StartDial(h.now, fast)
 	m.RecordAcceptance(h.now)
-	m.FinishDial(h.now, h.now, 0, false, true)
+	m.FinishDial(h.now, h.now, fast, 0, false, true)
 	expectLoad("an overload after a dropped handshake", loadLifetime-1, MembersOverloaded)
 	expectLoad("it expires", 1, MembersNormal)
 }

@@ -1,6 +1,10 @@
 package status
 
-import "time"
+import (
+	"time"
+
+	"github.com/tallyrod/tallyrod/protocol"
+)
 
 // A dial is slow after slowDialDuration and its round trips, which add at most as much. That counts for loadLifetime.
 const slowDialDuration, loadLifetime = 1500 * time.Millisecond, 30 * time.Second
@@ -24,11 +28,17 @@ type DialMonitor struct {
 	// pendingStart is that of the oldest running dial since fastStart, which is that of the latest fast one.
 	pendingStart, fastStart time.Time
 	acceptedAt, slowAt      time.Time
+	fastMember              protocol.PublicKey
+}
+
+// countsDial is false while another member's fast dial shows that a slow one is the fault of member alone.
+func (m *DialMonitor) countsDial(start time.Time, member protocol.PublicKey) bool {
+	return start.After(m.fastStart) && (member == m.fastMember || GetAge(start, m.fastStart) >= loadLifetime)
 }
 
 // StartDial records a dial that begins at start.
-func (m *DialMonitor) StartDial(start time.Time) {
-	if m.pendingStart.IsZero() {
+func (m *DialMonitor) StartDial(start time.Time, member protocol.PublicKey) {
+	if m.pendingStart.IsZero() && m.countsDial(start, member) {
 		m.pendingStart = start
 	}
 }
@@ -37,14 +47,14 @@ func (m *DialMonitor) StartDial(start time.Time) {
 func (m *DialMonitor) RecordAcceptance(now time.Time) { m.acceptedAt = now }
 
 // FinishDial ends the dial of start. isDropped says that the member has closed it. One that was refused or canceled has neither flag.
-func (m *DialMonitor) FinishDial(now, start time.Time, roundTrip time.Duration, isEstablished, isDropped bool) {
+func (m *DialMonitor) FinishDial(now, start time.Time, member protocol.PublicKey, roundTrip time.Duration, isEstablished, isDropped bool) {
 	if start.Equal(m.pendingStart) {
 		m.pendingStart = time.Time{}
 	}
-	if isSlow := isDropped || isDialSlow(now, start, roundTrip); isSlow && start.After(m.fastStart) {
+	if isSlow := isDropped || isDialSlow(now, start, roundTrip); isSlow && m.countsDial(start, member) {
 		m.slowAt = now
 	} else if !isSlow && isEstablished {
-		m.pendingStart, m.fastStart, m.slowAt = time.Time{}, start, time.Time{}
+		m.pendingStart, m.fastStart, m.fastMember, m.slowAt = time.Time{}, start, member, time.Time{}
 	}
 }
 

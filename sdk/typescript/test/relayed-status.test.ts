@@ -110,13 +110,16 @@ test("a search with a valid status asks a quorum of validators only at the expir
 test("the monitor tells an overload from an outage and from one slow member", (context) =>
   runInVirtualTime(context, async () => {
     const monitor = new MemberMonitor((timeoutMs) => timeoutMs);
-    const [finishFirst, finishSecond] = [monitor.startRequest(), monitor.startRequest()];
+    const [finishFirst, finishSecond] = [monitor.startRequest("slow"), monitor.startRequest("slow")];
     await sleep(2500);
     const loads = [monitor.load];
     finishFirst(true);
     loads.push(monitor.load);
-    monitor.startRequest()(true);
+    monitor.startRequest("fast")(true);
     finishSecond(false);
+    await sleep(10);
+    monitor.startRequest("slow");
+    await sleep(2500);
     assert.deepEqual([...loads, monitor.load], ["silent", "overloaded", "normal"]);
   }));
 

@@ -9,12 +9,16 @@ const LOAD_LIFETIME_MS = 30_000;
  */
 export type MemberLoad = "normal" | "silent" | "overloaded";
 
+interface MemberRequest {
+  url: string;
+  startedAt: number;
+}
+
 /** Derives the {@link MemberLoad} from whole requests, because `fetch` shows no dial. One faulty member can feign an overload only until another responds. */
 export class MemberMonitor {
-  /** The starts of the running requests. */
-  readonly #running = new Set<{ startedAt: number }>();
-  /** The start of the latest fast request. */
-  #fastAt = -Infinity;
+  readonly #running = new Set<MemberRequest>();
+  /** The latest fast request. It shows that a slow one to another member is the fault of that alone. */
+  #fast: MemberRequest = { url: "", startedAt: -Infinity };
   #slowAt = -Infinity;
   #respondedAt = -Infinity;
 
@@ -23,23 +27,29 @@ export class MemberMonitor {
   /** The load at this time. */
   get load(): MemberLoad {
     const now = performance.now();
-    if (now - this.#slowAt >= LOAD_LIFETIME_MS && ![...this.#running].some(({ startedAt }) => this.#isSlow(startedAt))) return "normal";
+    if (now - this.#slowAt >= LOAD_LIFETIME_MS && ![...this.#running].some((request) => this.#isSlow(request) && this.#counts(request)))
+      return "normal";
     return now - this.#respondedAt < LOAD_LIFETIME_MS ? "overloaded" : "silent";
   }
 
   /** Records a report or a request to a member's relay, and returns the function that ends it. */
-  startRequest(): (hasResponse: boolean) => void {
-    const request = { startedAt: performance.now() };
+  startRequest(url: string): (hasResponse: boolean) => void {
+    const request = { url, startedAt: performance.now() };
     this.#running.add(request);
     return (hasResponse) => {
       this.#running.delete(request);
       if (hasResponse) this.#respondedAt = performance.now();
-      if (this.#isSlow(request.startedAt)) this.#slowAt = performance.now();
-      else if (hasResponse && request.startedAt >= this.#fastAt) [this.#fastAt, this.#slowAt] = [request.startedAt, -Infinity];
+      if (!this.#isSlow(request)) {
+        if (hasResponse && request.startedAt >= this.#fast.startedAt) [this.#fast, this.#slowAt] = [request, -Infinity];
+      } else if (this.#counts(request)) this.#slowAt = performance.now();
     };
   }
 
-  #isSlow(startedAt: number): boolean {
-    return startedAt > this.#fastAt && performance.now() - startedAt >= Math.min(this.extendTimeout(SLOW_REQUEST_MS), 2 * SLOW_REQUEST_MS);
+  #counts({ url, startedAt }: MemberRequest): boolean {
+    return startedAt - this.#fast.startedAt > (url === this.#fast.url ? 0 : LOAD_LIFETIME_MS);
+  }
+
+  #isSlow({ startedAt }: MemberRequest): boolean {
+    return performance.now() - startedAt >= Math.min(this.extendTimeout(SLOW_REQUEST_MS), 2 * SLOW_REQUEST_MS);
   }
 }

@@ -124,7 +124,7 @@ export class Network {
     this.memberMonitor = new MemberMonitor(extendTimeout);
     nodes.onRequest = ({ url }, route) =>
       /report|relay/.test(route) && this.getCosigners().group.some((member) => member.url === url)
-        ? this.memberMonitor.startRequest()
+        ? this.memberMonitor.startRequest(url)
         : undefined;
     this.#statusChecker = new StatusChecker({
       scope,
