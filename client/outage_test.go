@@ -49,7 +49,7 @@ func TestRestartedClientSendsOneMatchedAttestationUntilAQuorumReturns(t *testing
 	f := newFixture(t)
 	options := client.Options{Store: client.NewMemoryStore()}
 	c := f.newClient(options)
-	f.intercept(failWith(protocol.CodeUnavailable), f.aggregators[:2]...)
+	f.intercept(onRoute(protocol.RouteAttest, failWith(protocol.CodeUnavailable)), f.aggregators[:2]...)
 	canceledCtx, cancel := context.WithCancel(f.ctx)
 	cancel()
 	for range earlierCount {
