@@ -14,6 +14,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [What a member does about heads without a checkpoint](member-obligations.md)
 - [Relaying the status](relayed-status.md)
 - [The age of a status, and checks that fail](status-age.md)
+- [Dials to the auditors for attestations, boundaries and statuses](auditor-dials.md)
 - [Reports of unconfirmed views](reports.md)
 - Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
 - Bug: [A held violation query delayed the report of another view](bug-report-behind-a-violation-query.md)
@@ -122,6 +123,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Transport: server CPU per call](transport.md)
 - [Woodvale's load on one machine](woodvale-tuning.md)
 - Bug: [Clients overload the other nodes while the aggregators confirm nothing](bug-aggregator-outage-load.md)
+- Bug: [Direct attestations kept the aggregators overloaded after a stall](bug-direct-attestations-after-a-stall.md)
+- Bug: [Status checks prolonged an outage of the servers](bug-status-checks-in-an-outage.md)
+- Bug: [One slow handshake hid a conviction or a retirement](bug-deferred-status-check.md)
 - Bug: [Announced trailers multiplied the memory of unread HTTP/2 responses](bug-announced-trailers.md)
 - Bug: [Slow anonymous downloads made an honest provider `unverified`](bug-anonymous-bytes-use-reserve.md)
 - Bug: [Closed HTTP/2 connections held their streams for the idle timeout](bug-closed-connections-hold-streams.md)
