@@ -314,8 +314,8 @@ func (i *intake) routeBatch(batch []*submission) {
 		// Forged views cost nothing, so those far beyond the log may take only half of the attestations' queue.
 		count, limit := i.selectQueue(submitted)
 		mustWait := submitted.awaitedSize > size && (count.Load() <= limit/2 || submitted.awaitedSize <= size+maxAwaitedEntries)
-		// No replay covers more during one hold, and a report is forwarded only after it.
-		mustWait = mustWait && (submitted.kind != kindViewQuery || submitted.awaitedSize <= size+2*protocol.MaxPageItems)
+		// A report is forwarded only after its hold.
+		mustWait = mustWait && (submitted.kind != kindViewQuery || !i.isBeyondReplay(submitted.awaitedSize))
 		if mustWait {
 			submitted.deadline, waiting = deadline, append(waiting, submitted)
 		}
@@ -326,6 +326,9 @@ func (i *intake) routeBatch(batch []*submission) {
 	}
 	i.compareBatch(batch)
 }
+
+// isBeyondReplay reports whether no replay reaches size during one hold.
+func (i *intake) isBeyondReplay(size uint64) bool { return size > i.log.Size()+2*protocol.MaxPageItems }
 
 // compareBatch checks the server's signature only on views that the log does not
 // contain. That also caches the result for the core, which runs on one goroutine.

@@ -70,7 +70,7 @@ func (i *intake) handleReport(ctx context.Context, report *protocol.ViewReport) 
 // and the examination of its receipts costs several times as much as its answer (journal/reports-before-the-replay.md).
 func (i *intake) waitForReportedView(ctx context.Context, report *protocol.ViewReport) {
 	isReplayed := func(uint64) bool { return i.log.GetCheckpointSize() >= report.View.Size }
-	if !report.NeedsForwarding || len(report.Receipts) == 0 || isReplayed(0) {
+	if !report.NeedsForwarding || len(report.Receipts) == 0 || isReplayed(0) || i.isBeyondReplay(report.View.Size) {
 		return
 	}
 	deadline := time.Duration(i.log.growthTime.Load()) + reportReplayTimeout

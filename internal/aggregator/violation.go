@@ -23,7 +23,7 @@ func (i *intake) handleViolation(ctx context.Context, view *protocol.Checkpoint)
 	if state.suspension != audit.SuspensionEvidence {
 		return nil, errNoEvidence
 	}
-	if view.Size > i.log.Size() && i.identity.VerifyCheckpoint(*view) == nil {
+	if view.Size > i.log.Size() && !i.isBeyondReplay(view.Size) && i.identity.VerifyCheckpoint(*view) == nil {
 		ctx, cancel := context.WithTimeout(ctx, violationTimeout)
 		defer cancel()
 		i.awaitedUntil.Store(int64(time.Since(i.startTime) + unknownViewTimeout))

@@ -63,15 +63,14 @@
 //
 // # Relay
 //
-// A client sends each relayed request once, to the server that it is connected to, and goes to the aggregators after 1 s and three round
-// trips, at most 2 s, without a valid quorum. If it is connected to its first aggregator, the Go SDK then tries that as its relay, for at
-// most 1.7 s, before it asks each. It counts only the relayed acknowledgments in which every view is matched, unless f + 1 members keep its
-// receipts from a report, and accepts no outlier from the relay. The steps for an unconfirmed view go on until its attestation is covered.
-// Without a quorum it posts the attestation to three validators. If f + 1 members have acknowledged every view as matched, an honest one
-// holds the attestation and has those views in its log. The SDKs then post it only in Attest and Close, or when a TypeScript client opens
-// or its page is hidden, and to one validator. A call that signs a new attestation posts no earlier one of this kind. Their schedule
-// retries only the aggregators. The attestation is not covered meanwhile. Of a group's matched attestations, a client sends only the newest
-// until that has a quorum. The others share its failure, and no longer count as matched if it ends with an unmatched view and at most f
-// matches. Each attestation has a new key. The Go SDK derives its seed as H(S("attestation-key", secret seed, number of the first
-// operation)).
+// [RelaySchedule] says when a request goes to the provider's relay, to a member's, and to each member. A client counts only the relayed
+// acknowledgments in which every view is matched, unless f + 1 members keep its receipts from a report, and accepts no outlier from a
+// relay. The steps for an unconfirmed view go on until its attestation is covered. Without a quorum it posts the attestation to three
+// validators. One whose views are confirmed goes to one validator, counts as matched afterwards, and like a matched one is not posted after
+// a busy relay. If f + 1 members have acknowledged every view as matched, an honest one holds the attestation and has those views in its
+// log. The SDKs then post it only in Attest and Close, or when a TypeScript client opens or its page is hidden, and to one validator. A
+// call that signs a new attestation posts no earlier one of this kind. Their schedule retries only the aggregators. The attestation is not
+// covered meanwhile. Of a group's matched attestations, a client sends only the newest until that has a quorum. The others share its
+// failure, and no longer count as matched if it ends with an unmatched view and at most f matches. Each attestation has a new key. The Go
+// SDK derives its seed as H(S("attestation-key", secret seed, number of the first operation)).
 package session
