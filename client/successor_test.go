@@ -82,6 +82,24 @@ func TestRefusedCallReachesASuccessorThatAppearsLater(t *testing.T) {
 	expectError(t, <-result, nil)
 }
 
+// A returning client's first check waits 3 s for the busy provider.
+func TestRefusedCallReachesASuccessorThatAppearsAfterItsFirstCheck(t *testing.T) {
+	f := newFixture(t)
+	options := client.Options{Store: client.NewMemoryStore(), ManualAttestation: true}
+	f.runSession(options)
+	network := must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: time.Millisecond}))
+	defer network.Close()
+	c := must(network.NewClient(options))
+	f.intercept(failWith(protocol.CodeUnavailable), f.servers...)
+	ctx, cancel := context.WithTimeout(f.ctx, 11900*time.Millisecond)
+	defer cancel()
+	result := make(chan error)
+	go func() { result <- getError(c.Get(ctx, "alice/key")) }()
+	time.Sleep(5500 * time.Millisecond)
+	f.restartWithSuccessor(protocoltest.NewLog())
+	expectError(t, <-result, nil)
+}
+
 func TestFailingProviderCannotFloodTheValidators(t *testing.T) {
 	f := newFixture(t)
 	c := f.newDefaultClient()
