@@ -9,6 +9,8 @@ import (
 func TestBacklogOfReadsLeavesConnectionsForAWrite(t *testing.T) {
 	// maxConnections is the default of transport.ClientOptions. The backlog lasts about 7 round trips.
 	const roundTrip, maxConnections, readCount = 20 * time.Millisecond, 256, 4000
+	// The write may need a dial, and the link adds up to a fifth to each round trip.
+	const maxDuration = 3 * roundTrip * 6 / 5
 	runOnNetwork(t, 3, roundTrip, func(n *testNetwork) {
 		options := n.options
 		options.MaxConnections = maxConnections
@@ -29,8 +31,8 @@ func TestBacklogOfReadsLeavesConnectionsForAWrite(t *testing.T) {
 		}
 		startReads()
 		time.Sleep(roundTrip)
-		if duration, err := n.sendRequest(Request{IsWrite: true}); err != nil || duration > 3*roundTrip {
-			n.t.Errorf("the write returned %v after %v; expected a response within %v", err, duration, 3*roundTrip)
+		if duration, err := n.sendRequest(Request{IsWrite: true}); err != nil || duration > maxDuration {
+			n.t.Errorf("the write returned %v after %v; expected a response within %v", err, duration, maxDuration)
 		}
 		reads.Wait()
 	})
