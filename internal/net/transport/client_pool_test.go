@@ -59,7 +59,7 @@ func TestOverlappingCallsShareOneConnection(t *testing.T) {
 
 func TestFailedDialDelaysTheNextForAllCalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const outageDuration = 20 * time.Second
+		const outageDuration, maxReconnectDelay = 20 * time.Second, 3 * time.Second
 		start, dialCount := time.Now(), 0
 		target, err := parseEndpoint(protocol.Endpoint{URL: "http://127.0.0.1:1"}, ClientOptions{Dial: func(context.Context, string) (net.Conn, error) {
 			if dialCount++; time.Since(start) < outageDuration {
@@ -76,7 +76,7 @@ func TestFailedDialDelaysTheNextForAllCalls(t *testing.T) {
 		for pool.acquireConn(t.Context(), nil).err != nil {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if elapsed := time.Since(start); dialCount > 30 || elapsed > outageDuration+maxDialBackoff {
+		if elapsed := time.Since(start); dialCount > 30 || elapsed > outageDuration+maxReconnectDelay {
 			t.Errorf("2,000 calls caused %d dials, and the pool connected after %s", dialCount, elapsed)
 		}
 	})
