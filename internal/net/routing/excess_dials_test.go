@@ -42,6 +42,7 @@ func TestStallOfEveryReplicaCausesAtMostOneDial(t *testing.T) {
 // cannot tell this replica from the silent one of TestSessionFailsOverOnceAndStays. So it may start one dial, but completes none.
 func TestSlowButLiveReplicaCausesNoHandshake(t *testing.T) {
 	testutil.RequireNoError(t, checkDialsDuringDelay(t, 100*time.Millisecond, 5*time.Second, time.Second, 0))
+	testutil.RequireNoError(t, checkDialsDuringDelay(t, 165*time.Millisecond, 5*time.Second, time.Second, 0)) // With its jitter, just below the hedge delay.
 	testutil.RequireNoError(t, checkDialsDuringDelay(t, 300*time.Millisecond, 5*time.Second, time.Second, 1))
 }
 
