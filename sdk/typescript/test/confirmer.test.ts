@@ -108,7 +108,7 @@ test("an overloaded member is left only at the timeout", (context) =>
   runInVirtualTime(context, async () => {
     const requests: [string, number][] = [];
     const { confirmer, network } = assembleClient(
-      ({ url }) => (url.endsWith("/report") && requests.push([url, Date.now()]), Promise.resolve({ status: 429, body: [] })),
+      ({ url }) => (url.endsWith("/violation") || requests.push([url, Date.now()]), Promise.resolve({ status: 429, body: [] })),
     );
     confirmer.addView({ ...awaitedView, isRequired: true }, []);
     await sleep(2800);

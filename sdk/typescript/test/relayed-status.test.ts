@@ -29,7 +29,7 @@ function createChecker(
 ) {
   const [requests, startedAt, scope] = [[] as string[], Date.now(), new Scope()];
   const ask = (name: string, parent: Scope) => (requests.push(`${name} ${Date.now() - startedAt}`), answer(name, parent));
-  const provider = { url: "provider" };
+  const [provider, nonces] = [{ url: "provider" }, new Set<string>()];
   const checker = new StatusChecker({
     scope,
     epochMs: EPOCH_MS,
@@ -40,10 +40,10 @@ function createChecker(
     isMemberConnected: () => isMemberConnected,
     getMemberLoad: () => load,
     getValidator: () => ({ url: "validator", publicKey: "" }),
-    queryRelay: (parent, { url }) => ask(url, parent).then(() => lagMs),
+    queryRelay: (parent, { url }, nonce) => (nonces.add(nonce), ask(url, parent).then(() => lagMs)),
     queryValidators: (parent) => ask("validators", parent),
   });
-  return { checker, requests, scope, provider };
+  return { checker, requests, scope, provider, nonces };
 }
 
 /** Omits the retries. */
@@ -190,13 +190,14 @@ test("overloaded validators are no outage of the ledger", async (context) => {
 
 test("a status from before the device slept releases no call", (context) =>
   runInVirtualTime(context, async () => {
-    const { checker, requests, scope } = createChecker((_, parent) => parent.sleep(100));
+    const { checker, requests, scope, nonces } = createChecker((_, parent) => parent.sleep(100));
     checker.prefetch();
     await sleep(10);
     const getTimerTime = Date.now.bind(Date);
     context.mock.method(Date, "now", () => getTimerTime() + EPOCH_MS); // Timers stop while a device sleeps.
     await checker.waitUntilRecent(scope);
-    assert.match(getElement(requests, -1), /^first/); // Each request has its own nonce.
+    assert.match(getElement(requests, -1), /^first/);
+    assert.equal(nonces.size, requests.length); // Replaced aggregators can have the provider's copy of the status.
   }));
 
 test("an outage of the ledger costs the aggregators one request in an epoch", (context) =>
