@@ -632,3 +632,4 @@ One file for each design decision or bug, with the options, their numbers and th
 - [The three open results of the full-size runs](open-results-of-the-full-size-runs.md)
 - [What the fixes after the fourth release cost](cost-of-the-fixes-after-0.4.md)
 - [Independent checks of the fixes after the fourth release](checks-of-the-fixes-after-0.4.md)
+- [Checks of the tests that the connection fixes changed](checks-of-the-connection-fixes.md)
