@@ -16,6 +16,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - [The age of a status, and checks that fail](status-age.md)
 - [Dials to the auditors for attestations, boundaries and statuses](auditor-dials.md)
 - [Reports of unconfirmed views](reports.md)
+- [Violation notices](violation-notices.md)
+- [Reports while the provider withholds everything](report-congestion.md)
+- Bug: [A report that preceded its entries cost several times as much](reports-before-the-replay.md)
 - Bug: [A faulty member could hold a report until the page was closed](bug-report-behind-a-decoy.md)
 - Bug: [A held violation query delayed the report of another view](bug-report-behind-a-violation-query.md)
 - Bug: [A simulated victim left before it had sent its receipts](bug-simulated-victim-leaves-early.md)
@@ -98,6 +101,9 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Load, overload and the network
 
+- [Where the time goes with 108,000 phones](time-budget-connections.md)
+- [The order of TLS handshakes, and eviction from a full port](handshake-order.md)
+- [The limit of one process on shared connections](shared-connection-limit.md)
 - [The aggregators' CPU](aggregator-cpu.md)
 - [Aggregators that fall behind](aggregator-overload.md)
 - [Hedging, retries and failover in the Go SDK](client-routing.md)
@@ -185,6 +191,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Values and storage
 
+- [The start of an aggregator with 10 million keys](start-time.md)
 - [Values at the aggregators](aggregator-values.md)
 - [Bounding the log's hashes on disk](archived-log-hashes.md)
 - [Storage of the log and the state trie](directory-storage.md)
@@ -582,6 +589,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Testing and method
 
+- Bug: [The load's independent clients did not behave as phones](bug-load-differed-from-phones.md)
 - [Fitting every restore procedure into CI](ci-duration.md)
 - [The independent check of release 0.4](final-check-0.4.md)
 - [Old reproductions, the upgrade and the test suite before release 0.4](checks-before-0.4.md)
