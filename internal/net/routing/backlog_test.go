@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -9,12 +10,8 @@ import (
 func TestBacklogOfReadsLeavesConnectionsForAWrite(t *testing.T) {
 	// maxConnections is the default of transport.ClientOptions. The backlog lasts about 7 round trips.
 	const roundTrip, maxConnections, readCount = 20 * time.Millisecond, 256, 4000
-	// The write may need a dial, and the link adds up to a fifth to each round trip.
-	const maxDuration = 3 * roundTrip * 6 / 5
+	const maxDuration = 3 * roundTrip
 	runOnNetwork(t, 3, roundTrip, func(n *testNetwork) {
-		options := n.options
-		options.MaxConnections = maxConnections
-		n.Balancer = NewBalancer(n.servers, options)
 		var reads sync.WaitGroup
 		startReads := func() {
 			for range readCount {
@@ -25,10 +22,15 @@ func TestBacklogOfReadsLeavesConnectionsForAWrite(t *testing.T) {
 				})
 			}
 		}
-		for range 2 { // These open the connections.
+		// Without a limit, the reads open every connection, so that the write waits for no dial.
+		for slices.ContainsFunc(n.replicas, func(replica *testReplica) bool { return replica.connectionCount.Load() < maxConnections }) {
 			startReads()
 			reads.Wait()
 		}
+		time.Sleep(time.Second)
+		options := n.options
+		options.MaxConnections = maxConnections
+		n.Balancer = NewBalancer(n.servers, options)
 		startReads()
 		time.Sleep(roundTrip)
 		if duration, err := n.sendRequest(Request{IsWrite: true}); err != nil || duration > maxDuration {
