@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// reportTimeout only releases a request. The session core has asked another member long before.
-	reportTimeout = 10 * time.Second
+	// reportTimeout only releases a request. The session core has asked another member long before. It outlasts a dial, whose handshake would otherwise be wasted.
+	reportTimeout = 15 * time.Second
 	// sharedViewLifetime spans the times at which the clients that received one checkpoint ask about it.
 	sharedViewLifetime = protocol.ViewQueryDeadline
 )

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -143,6 +144,12 @@ type workload struct {
 	heads    map[uint64]protocol.TreeHead
 }
 
+// isOutageRefusal accepts status 503, the 429 of a replica without cosignatures, and that of the calls behind it on its stream.
+func isOutageRefusal(err error) bool {
+	return protocol.HasCode(err, protocol.CodeUnavailable) || (protocol.HasCode(err, protocol.CodeOverloaded) &&
+		(strings.Contains(err.Error(), "aggregators do not cosign") || strings.Contains(err.Error(), "this route is overloaded")))
+}
+
 func (c *testCluster) startWorkload() *workload {
 	w := &workload{cluster: c, versions: map[string]uint64{}, records: map[string]protocol.Write{}, heads: map[uint64]protocol.TreeHead{}}
 	targets := slices.Clone(c.replicas)
@@ -152,7 +159,7 @@ func (c *testCluster) startWorkload() *workload {
 			random, client := rand.New(rand.NewPCG(seed, 0)), &session{cluster: c}
 			for !w.isStopped.Load() {
 				if err := w.runOperations(client, targets[random.IntN(len(targets))], fmt.Sprint("load/", random.IntN(8))); err != nil {
-					if !protocol.HasCode(err, protocol.CodeUnavailable) && c.Context().Err() == nil {
+					if !isOutageRefusal(err) && c.Context().Err() == nil {
 						c.Errorf("unexpected refusal: %v", err)
 					}
 					time.Sleep(5 * time.Millisecond)

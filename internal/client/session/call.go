@@ -233,6 +233,7 @@ func (c *Core) finishCall(call *Call) bool {
 		return false
 	}
 	call.IsFinished = true
+	c.confirmation.hasReturnedUnconfirmed = c.confirmation.hasReturnedUnconfirmed || (call.Err == nil && !call.IsConfirmed)
 	return true
 }
 

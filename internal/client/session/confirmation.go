@@ -69,6 +69,8 @@ type confirmationState struct {
 	readsEstablishedUntil, writesEstablishedUntil time.Duration
 	// lacksQuorum says that fewer than 2f+1 aggregators signed the latest report, and that nothing was confirmed since.
 	lacksQuorum bool
+	// hasReturnedUnconfirmed says that a call has succeeded without a confirmation.
+	hasReturnedUnconfirmed bool
 
 	isQueryingStatus, isAwaitingFirstStatus bool
 	// deferredResults wait for the first status, because the aggregators of the genesis file may have been replaced.

@@ -86,3 +86,16 @@ func TestMemberThatCausesAPauseGetsNoFurtherReport(t *testing.T) {
 		t.Errorf("member %d has both reports; expected another one after the pause", slow)
 	}
 }
+
+// The Go SDK logs a read before its call has an outcome.
+func TestLoggedReadThatWaitsForItsReportNeedsNoBoundary(t *testing.T) {
+	for policy, needsBoundary := range map[session.Policy]bool{session.PolicyRequire: false, session.PolicyBackground: true} {
+		h := newHarness(t, session.Config{})
+		h.readConfirmed()
+		if call := h.readKey(policy, "key"); !call.IsFinished {
+			h.LogOperation(h.now, &protocol.Operation{Key: "key", Head: h.log.Checkpoint().TreeHead})
+		}
+		h.advanceClock(5 * time.Second)
+		expectEqual(t, "boundary query under "+string(policy), h.requests.BoundaryQuery != nil, needsBoundary)
+	}
+}

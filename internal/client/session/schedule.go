@@ -144,7 +144,9 @@ func (v *pendingView) isMatched() bool {
 // isProtected reports whether every result that has reached the application is confirmed, and no response was rejected.
 func (c *Core) isProtected() bool {
 	_, _, next := c.GetOperationRange()
-	return c.GetConfirmedOperation()+1 >= next && c.state.RejectedCount == 0
+	// A driver logs an operation when its response is valid, which is before the call under PolicyRequire has an outcome.
+	hasOnlyHeldResults := !c.confirmation.hasReturnedUnconfirmed && c.confirmation.restoredUnconfirmable == noOperation
+	return (hasOnlyHeldResults || c.GetConfirmedOperation()+1 >= next) && c.state.RejectedCount == 0
 }
 
 // canChangeVerdict is false if the audit covers the operations before boundaryAt without an attestation, or if the log is known to be invalid.
