@@ -29,6 +29,8 @@ type sessionCall struct {
 	replica     *routing.Node
 	// startSequence is that of the configuration whose servers got the request.
 	startSequence uint64
+	// isWrite is also set for the reads that serve a write.
+	isWrite bool
 }
 
 func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protocol.KeyQuery) (call sessionCall, err error) {
@@ -36,7 +38,7 @@ func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protoco
 	if err := policy.Validate(); err != nil {
 		return call, err
 	}
-	call.client = c
+	call.client, call.isWrite = c, isWrite
 	call.log, err = c.admitCall(ctx, func(now time.Duration) (err error) {
 		if getAge(c.lastCallAt) >= c.network.genesis.Ledger.EpochDuration() {
 			c.session.ExpireSession()
@@ -56,7 +58,7 @@ func (c *Client) startCall(ctx context.Context, isWrite bool, queries ...protoco
 func (s *sessionCall) exchangeMessages(ctx context.Context, route, confirmedRoute string, request, receipt wire.Message,
 	checkpoint *protocol.Checkpoint, verify func(*protocol.Confirmation)) (responseByteCount int, err error) {
 	confirmed, response := protocol.ConfirmedResponse{Receipt: receipt}, receipt
-	routed := routing.Request{Route: route, Body: wire.Encode(request), IsWrite: route == protocol.RouteWrite, AvoidedURLs: s.avoidedURLs}
+	routed := routing.Request{Route: route, Body: wire.Encode(request), IsWrite: route == protocol.RouteWrite, ServesWrite: s.isWrite, AvoidedURLs: s.avoidedURLs}
 	if s.RequestsConfirmation {
 		routed.Route, response = confirmedRoute, &confirmed
 	}

@@ -103,6 +103,7 @@ One file for each design decision or bug, with the options, their numbers and th
 ## Load, overload and the network
 
 - [Where the time goes with 108,000 phones](time-budget-connections.md)
+- Bug: [The client shed the read that a revocation waited for](bug-shed-lookup-fails-a-revocation.md)
 - [The order of TLS handshakes, and eviction from a full port](handshake-order.md)
 - [The limit of one process on shared connections](shared-connection-limit.md)
 - [The aggregators' CPU](aggregator-cpu.md)

@@ -21,3 +21,8 @@ A test uses about one core. Under the race detector, four of them took 0.9 to 2.
 No test was dropped, and no test's limit changed. `.ci/run` now ends with each job's start and end.
 
 **Rejected.** A shared phase for the process tests and the other CPU-bound jobs: the nodes once could not carry their load there. One process test per core: several [fail with under a free core each](bug-tests-on-starved-cores-and-slow-disks.md).
+
+## The first run
+
+With 7 process tests at once under the race detector, beside the long tests and the restores, two failed for lack of CPU: a flood filled no block, and a load was late. Other tests ran on the machine for part of that time.
+The race job has 4 again, and the restores follow the Go tests of the first phase. The TypeScript tests, which ended that phase, may now outlast it.

@@ -50,7 +50,9 @@ type Balancer struct {
 	options BalancerOptions
 	// Writes have their own limit because the servers refuse them first, and their own latency because they are replicated.
 	reads, writes requestClass
-	hedgeSlots    chan struct{}
+	// lookups are the reads with Request.ServesWrite.
+	lookups    requestClass
+	hedgeSlots chan struct{}
 
 	mutex sync.Mutex
 	// loads is indexed like servers.
@@ -82,8 +84,9 @@ type serverLoad struct {
 func NewBalancer(servers []*Node, options BalancerOptions) *Balancer {
 	return &Balancer{
 		servers: servers, options: options, writes: requestClass{latency: new(RoundTrip)},
-		reads: requestClass{limiter: Limiter{MaxCallCount: computeReadLimit(len(servers), &options)}, latency: options.RoundTrip},
-		loads: make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls),
+		lookups: requestClass{latency: options.RoundTrip},
+		reads:   requestClass{limiter: Limiter{MaxCallCount: computeReadLimit(len(servers), &options)}, latency: options.RoundTrip},
+		loads:   make([]serverLoad, len(servers)), hedgeSlots: make(chan struct{}, maxHedgingCalls),
 	}
 }
 

@@ -41,6 +41,7 @@
 //   - Overload: It lasts for 5 s after a retry time, or after a read of over 500 ms within 30 s of one. Either sets the limit of a client
 //     with up to 64 unanswered reads to 1, and a faster read raises it by 1/8. A call is hedged only after 3 s. Once the overload spans 2 s,
 //     such a client fails new reads during each retry time, and those that have waited for 500 ms. A read that it sheds checks no status.
+//     The reads that serve a write have their own limit, and are never shed.
 //   - 429 without one, as from a proxy: One other node is tried at once. The call then pauses for as long as it has been overloaded,
 //     between 25 ms and 1 s ±50%, and stays with those two nodes for 1 s.
 //   - 5xx, or no connection: That node is retried after a quarter of the call's age, within the same bounds.

@@ -44,6 +44,8 @@ type Request struct {
 	Body     []byte
 	IsWrite  bool
 	Affinity *Affinity
+	// ServesWrite marks a read for which a write waits. The client never sheds it.
+	ServesWrite bool
 	// RecordCount is the number of keys of a read that asks for no value, and otherwise 0.
 	RecordCount int
 	// AvoidedURLs names replicas to try last.
@@ -73,6 +75,8 @@ func (b *Balancer) Call(ctx context.Context, request Request) (Response, error) 
 	class := &b.reads
 	if request.IsWrite {
 		class = &b.writes
+	} else if request.ServesWrite {
+		class = &b.lookups
 	}
 	if err := class.limiter.Acquire(ctx, nil); err != nil {
 		return Response{}, err
@@ -203,7 +207,7 @@ func (c *replicaCall) recordFailure(err error) {
 	if c == nil || getErrorCode(err) != protocol.CodeOverloaded {
 		return
 	}
-	if c.class.limiter.recordRefusal(); !c.IsWrite && getRetryAfter(err) > 0 {
+	if c.class.limiter.recordRefusal(); !c.IsWrite && !c.ServesWrite && getRetryAfter(err) > 0 {
 		c.class.limiter.recordRetryTime(err)
 	}
 }

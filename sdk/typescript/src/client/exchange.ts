@@ -180,6 +180,7 @@ export class Exchanger {
       ...exchange,
       route,
       isWrite: exchange.kind === "write",
+      servesWrite: call.isWrite,
     });
 
     let decoded: (Response & { confirmation?: Confirmation | undefined }) | undefined;

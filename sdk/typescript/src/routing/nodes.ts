@@ -59,6 +59,8 @@ export interface ServerRequest extends AttemptHook {
   route: string;
   request: Uint8Array<ArrayBuffer>;
   isWrite: boolean;
+  /** Marks a read for which a write waits. The client never sheds it. */
+  servesWrite?: boolean;
   /** The number of keys of a read that asks for no value. */
   recordCount?: number;
   /** The URLs of replicas to try last. */
@@ -79,6 +81,7 @@ export class Nodes {
   readonly #budget = new DialBudget();
   readonly #readLimiter = new Limiter();
   readonly #writeLimiter = new Limiter();
+  readonly #lookupLimiter = new Limiter();
   readonly #health = new BoundedMap<string, NodeHealth>(512);
   /** The size of the running large requests, which share the uplink. */
   #uploadByteCount = 0;
@@ -168,9 +171,9 @@ export class Nodes {
   async callServer(
     scope: Scope,
     provider: Provider,
-    { route, request, isWrite, recordCount = 0, avoidedUrls, excludedUrls, beforeAttempt }: ServerRequest,
+    { route, request, isWrite, servesWrite, recordCount = 0, avoidedUrls, excludedUrls, beforeAttempt }: ServerRequest,
   ): Promise<{ encoded: Uint8Array; server: Endpoint }> {
-    const limiter = isWrite ? this.#writeLimiter : this.#readLimiter;
+    const limiter = isWrite ? this.#writeLimiter : servesWrite ? this.#lookupLimiter : this.#readLimiter;
     const isUsable = ({ url }: Endpoint) => url !== this.#rejectedUrl && !avoidedUrls?.includes(url) && !excludedUrls?.includes(url);
     // The other nodes probably have the problem of a busy one, and handshakes would prolong it.
     const findLiveNode = (target: Endpoint, startedAt: number) => {
@@ -189,7 +192,7 @@ export class Nodes {
       isOverloaded: () => this.#readLimiter.isOverloaded,
       provider,
       needsDial: (endpoint) => this.#needsDial(endpoint),
-      onOverload: (refusal) => limiter.recordRefusal(refusal, isWrite ? 0 : getRetryAfterMs(refusal)),
+      onOverload: (refusal) => limiter.recordRefusal(refusal, limiter !== this.#readLimiter ? 0 : getRetryAfterMs(refusal)),
     };
     const results = await limiter.run(scope, () => {
       const servers = this.#orderServers(provider, avoidedUrls);
