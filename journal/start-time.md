@@ -30,7 +30,23 @@ Three runs each, alternately. Cold means that the files were dropped from the pa
 - The base already hashes a record's stored bytes without encoding it again, and hashes the shards on 16 goroutines. The first, with a larger cache of signers, took a whole node's start from 8.0, 7.9 and 7.5 s to 7.1, 7.9 and 7.3 s. The larger cache was dropped, because its misses were 5% of the profile.
 - A stored copy of the trie was not built. It would be about 1.5 GB to write periodically and to read, so a start would still grow with the directory, and it would no longer check the records before the node cosigns.
 
-**A start is still linear in the keys,** at about 2.5 CPU seconds for each million, and uses up to 16 cores for most of it.
+## In a cluster
+
+All four aggregators were killed and started together, each on 6 cores of one idle machine with one disk, under 200 puts a second. A verdict was due at their start. The times are from the start of the processes, and `saved` is that of all writes before the outage, in steps of 1 s. `73e681da` wrote the data, and the commits alternated.
+
+| Keys | Seconds until | `73e681da` | `f63bdb3e` |
+| --- | --- | --- | --- |
+| 1,000,000, cold | Three cosign | 1.3, 1.3, 1.4 | 1.2, 1.2, 1.3 |
+| | `saved` | 8.2, 8.0, 8.2 | 7.9, 8.2, 8.2 |
+| | The verdict | 8.5, 8.5, 8.6 | 8.4, 8.5, 8.6 |
+| 10,000,000, warm | Three cosign | 8.1, 7.9, 7.5 | 6.3, 7.5, 7.6 |
+| | `saved` | **15.1**, 14.2, 14.5 | 13.2, 14.3, 14.3 |
+| | The verdict | 15.0, 14.5, 14.0 | 13.6, 14.5, 14.0 |
+| 10,000,000, cold | Three cosign | 10.2, 9.2, 10.3 | 9.0, 10.0, 8.6 |
+| | `saved` | **16.2, 15.2, 17.4** | **15.1, 16.2, 15.3** |
+| | The verdict | **17.0, 15.5, 17.5** | **16.1, 17.0, 16.0** |
+
+The gain of a fifth for one store shrinks to about 5 to 10% here, and the ranges overlap. Four starts at once take 30 to 39 CPU seconds each, against 25 for one alone. **A start is still linear in the keys,** and misses the target with 10 million from a cold cache.
 
 ## An outage across an epoch's end
 
