@@ -56,3 +56,11 @@ With the dial budget, a short call behind an unanswered one gets no second conne
 A read took 0.2 s in both. On streams, 0 of 384 runs failed. No run returned a wrong result.
 
 The review tried to move the test back to HTTP by first waiting for every pending confirmation. 2 of 381 runs still failed, so it stays on streams, and its failures are not fully traced.
+
+## Changed after the review
+
+| Test | Change |
+| --- | --- |
+| `TestFirstCallOnARetiredLogSeesTheRetirement` | It expects a query to one validator instead of more than a third, because a validator now relays their signatures. It still requires the retirement |
+| The workload of the servers' fault tests | It accepts the 429 of a replica without cosignatures beside 503 |
+| `TestBacklogOfReadsLeavesConnectionsForAWrite` | Its warm-up opens every connection. The limit is unchanged |

@@ -13,6 +13,6 @@ If the peers' cosignatures were late too, each report went to all three peers, w
 | Reports at the members in the second to fourth second, forwarded ones included | 1,860 a second | 1,282 |
 
 It did not shorten the convictions of that run by itself, which other dials dominated. The cost is up to 750 ms for a victim whose view is beyond a growing log. A withheld log does not grow, and adds nothing.
-The first version also held a view that no replay could reach. At full size, cheats on a padded branch then took 7.6 to 8.0 s, against 6.8 to 7.5 s for the others.
+A report with over 8 receipts is not held, because a read of 1,024 keys has 16 that follow one another. The first version also held a view that no replay could reach. At full size, cheats on a padded branch then took 7.6 to 8.0 s, against 6.8 to 7.5 s for the others.
 
 Tests: `TestReportJustBeforeItsEntriesNeedsNoExamination`, `TestReportsOfOneMatchedViewShareTheirForwarding`.

@@ -21,6 +21,8 @@ const (
 	// Until reportReplayTimeout after the log's latest growth, up to maxHeldReports wait for their views before their receipts are examined.
 	reportReplayTimeout = 750 * time.Millisecond
 	maxHeldReports      = 16 << 10
+	// A report with over maxHeldReceipts does not wait, because its client may have many more for the same view, which follow one by one.
+	maxHeldReceipts = 8
 	// sharedForwardingLifetime is less than the time after which a client repeats a report for its confirmation.
 	sharedForwardingLifetime = 400 * time.Millisecond
 )
@@ -70,7 +72,7 @@ func (i *intake) handleReport(ctx context.Context, report *protocol.ViewReport) 
 // and the examination of its receipts costs several times as much as its answer (journal/reports-before-the-replay.md).
 func (i *intake) waitForReportedView(ctx context.Context, report *protocol.ViewReport) {
 	isReplayed := func(uint64) bool { return i.log.GetCheckpointSize() >= report.View.Size }
-	if !report.NeedsForwarding || len(report.Receipts) == 0 || isReplayed(0) || i.isBeyondReplay(report.View.Size) {
+	if !report.NeedsForwarding || len(report.Receipts) == 0 || len(report.Receipts) > maxHeldReceipts || isReplayed(0) || i.isBeyondReplay(report.View.Size) {
 		return
 	}
 	deadline := time.Duration(i.log.growthTime.Load()) + reportReplayTimeout

@@ -153,8 +153,9 @@ func TestFirstCallOnARetiredLogSeesTheRetirement(t *testing.T) {
 			if item, err := reader.Get(c.Context(), victimKey); !errors.Is(err, client.ErrRetired) {
 				t.Errorf("the read returned %+v with error %v; expected the retirement", item, err)
 			}
-			if count, expected := int(statusQueryCount.Load()), c.genesis.GetValidatorWitnessCount(); name == "no answer" && count < expected {
-				t.Errorf("the reader asked %d validators; expected at least %d", count, expected)
+			// One validator relays a status with the signatures of more than a third.
+			if name == "no answer" && statusQueryCount.Load() == 0 {
+				t.Error("the reader asked no validator; expected at least 1")
 			}
 		})
 	}
