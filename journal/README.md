@@ -17,6 +17,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Dials to the auditors for attestations, boundaries and statuses](auditor-dials.md)
 - [Reports of unconfirmed views](reports.md)
 - [Violation notices](violation-notices.md)
+- Bug: [A call timed out before it asked a validator](bug-status-turns-outlast-a-call.md)
 - Bug: [A read that waited for its report counted as returned](bug-waiting-read-counted-as-returned.md)
 - [Reports while the provider withholds everything](report-congestion.md)
 - Bug: [A report that preceded its entries cost several times as much](reports-before-the-replay.md)

@@ -64,3 +64,4 @@ The review tried to move the test back to HTTP by first waiting for every pendin
 | `TestFirstCallOnARetiredLogSeesTheRetirement` | It expects a query to one validator instead of more than a third, because a validator now relays their signatures. It still requires the retirement |
 | The workload of the servers' fault tests | It accepts the 429 of a replica without cosignatures beside 503 |
 | `TestBacklogOfReadsLeavesConnectionsForAWrite` | Its warm-up opens every connection. The limit is unchanged |
+| Three tests of package `status`, and two of `relayed-status.test.ts` | They follow the [shorter turns](bug-status-turns-outlast-a-call.md). The spread over the validity is now tested on a check for which no response waits. Nobody else has checked these |

@@ -21,11 +21,11 @@ const (
 	// While the status is valid, the provider's turn outlasts a short stall of any role.
 	validHedgeDelay, validHedgeJitter = 4 * time.Second, 2 * time.Second
 	// Otherwise the f+1 aggregators share membersDelay, which includes a handshake, and a validator's relay has as long as one of them.
-	// If all are silent, a call still has time for the quorum.
-	membersDelay, membersJitter = 4 * time.Second, time.Second
+	// If all are silent, a call that has waited for two members' reports still has time for a validator.
+	membersDelay, membersJitter = 3 * time.Second, 300 * time.Millisecond
 	// A busy relay is asked again after one to two retry delays. Those double up to maxRetryDelay, from minRetryDelay in an urgent check.
 	minRetryDelay, backgroundRetryDelay, maxRetryDelay = 250 * time.Millisecond, time.Second, 2 * time.Second
-	// With MembersOverloaded, each retry has overloadRetryDelay, and the first f aggregators twice their turn.
+	// With MembersOverloaded, each retry has overloadRetryDelay, and the first f aggregators three times their turn.
 	// Each later relay has one to two times an epoch divided by overloadTurnDivisor.
 	overloadRetryDelay, overloadTurnDivisor = 6 * time.Second, 4
 	// validatorTimeout does not include the round trips.
@@ -247,7 +247,7 @@ func (t *Tracker) askNextSource(now time.Time) {
 			t.finishCheck(now, check)
 			return
 		case load == MembersOverloaded:
-			check.memberDelay = 2 * t.getMemberDelay(check)
+			check.memberDelay = 3 * t.getMemberDelay(check)
 			check.hasOverload = true
 		case load == MembersSilent && t.Validity.IsExpired(now):
 			check.memberDelay = hedgeDelay
@@ -266,7 +266,8 @@ func (t *Tracker) askNextSource(now time.Time) {
 			check.hedgeAge = check.memberDelay
 		}
 		// Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
-		if remaining := t.Validity.expiryAge - GetAge(now, t.Validity.checkedAt); check.askedMemberCount == t.GetMemberCount() && remaining > check.hedgeAge {
+		// A response cannot wait that long.
+		if remaining := t.Validity.expiryAge - GetAge(now, t.Validity.checkedAt); check.askedMemberCount == t.GetMemberCount() && remaining > check.hedgeAge && !check.isUrgent {
 			check.hedgeAge = check.addJitter(check.hedgeAge, min(remaining-check.hedgeAge, t.Ledger.EpochDuration()/2))
 		}
 	default:

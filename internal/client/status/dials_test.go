@@ -54,8 +54,8 @@ func TestShortOutageOfTheProviderOrTheLedgerCausesNoDial(t *testing.T) {
 
 func TestBusyAggregatorKeepsItsTurn(t *testing.T) {
 	h := newHarness(t)
-	times := h.runOutage(2*time.Second, h.Start, func(Source) error { return ErrBusy })
-	h.expect("it is asked again", len(times[SourceAggregator]) > 2)
+	times := h.runOutage(1500*time.Millisecond, h.Start, func(Source) error { return ErrBusy })
+	h.expect("it is asked again", len(times[SourceAggregator]) > 1)
 	h.expect("no other node is asked", h.latest.askedMemberCount == 1 && len(times) == 2)
 }
 
@@ -63,7 +63,7 @@ func TestSilentAggregatorsSpreadTheSessionsOverTheirValidity(t *testing.T) {
 	earlyCount := 0
 	for range 200 {
 		h := newSessionHarness(t)
-		times := h.runOutage(epochDuration-2*time.Second, h.Start, func(Source) error { return nil })
+		times := h.runOutage(epochDuration-2*time.Second, h.StartAfterFailure, func(Source) error { return nil })
 		h.expect("a validator is asked before the status expires", len(times[SourceValidatorRelay]) == 1)
 		if times[SourceValidatorRelay][0] < 10*time.Second {
 			earlyCount++
@@ -168,4 +168,13 @@ func TestOneSlowMemberNeitherDefersNorHoldsAnUrgentCheck(t *testing.T) {
 	h.advance(5 * time.Second)
 	h.FinishRequest(h.now, h.expectRequest(SourceAggregator, 1), nil)
 	h.expect("the second member proves the status", check.IsFinished && check.Err == nil)
+}
+
+// The call has waited 5.5 of its 10 s for two reports.
+func TestWaitingResponseReachesAValidatorWhileTheStatusIsValid(t *testing.T) {
+	for range 20 {
+		h := newSessionHarness(t)
+		times := h.runOutage(4*time.Second, h.Start, func(source Source) error { return map[Source]error{SourceProvider: errRefused}[source] })
+		h.expect("a validator is asked within 4 s", len(times[SourceValidatorRelay]) == 1)
+	}
 }

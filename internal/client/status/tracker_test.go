@@ -91,7 +91,7 @@ func TestSilentSourcesAreHedgedInOrder(t *testing.T) {
 		h.expectNoRequest()
 		h.advance(1)
 	}
-	h.expect("the aggregators have 4 to 5 s", 2*check.memberDelay >= 4*time.Second && 2*check.memberDelay <= 5*time.Second)
+	h.expect("the aggregators have 3 to 3.3 s", 2*check.memberDelay >= 3*time.Second && 2*check.memberDelay <= 3300*time.Millisecond)
 	h.expectRequest(SourceValidatorRelay, 0)
 	h.advance(check.memberDelay)
 	h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), errRefused)

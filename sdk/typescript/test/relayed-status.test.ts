@@ -59,7 +59,7 @@ test("a silent provider sends a waiting call to the aggregators, and only then t
     checker.prefetch();
     await sleep(3000);
     await checker.waitUntilRecent(scope);
-    assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3750", "second 5750", "validator 7750", "validators 9750"]);
+    assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3750", "second 5250", "validator 6750", "validators 8250"]);
   }));
 
 test("a short outage of the provider or the ledger causes no dial while the status is valid", (context) =>
@@ -93,7 +93,7 @@ test("overloaded aggregators get only urgent checks while the status is valid, a
       "provider 21000",
       "provider 22000",
       "first 22000",
-      "second 26000",
+      "second 26500",
     ]);
   }));
 

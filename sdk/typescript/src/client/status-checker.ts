@@ -19,8 +19,8 @@ const BACKGROUND_HEDGE_DELAY_MS = 3000;
 const VALID_HEDGE_DELAY_MS = 4000;
 const VALID_HEDGE_JITTER_MS = 2000;
 /** Otherwise the f + 1 aggregators share this, and a validator's relay has as long as one. If all are silent, a call still has time for the quorum. */
-const MEMBERS_DELAY_MS = 4000;
-const MEMBERS_JITTER_MS = 1000;
+const MEMBERS_DELAY_MS = 3000;
+const MEMBERS_JITTER_MS = 300;
 /** A busy relay is asked again after one to two retry delays. Those double up to the maximum, from the minimum in an urgent check. */
 const MIN_RETRY_DELAY_MS = 250;
 const BACKGROUND_RETRY_DELAY_MS = 1000;
@@ -271,7 +271,7 @@ export class StatusChecker {
     }
     const relays = [...sources.listAggregators(), sources.getValidator()];
     let turnMs = (MEMBERS_DELAY_MS + check.jitter * MEMBERS_JITTER_MS) / (relays.length - 1);
-    if (load === "overloaded") turnMs *= 2;
+    if (load === "overloaded") turnMs *= 3;
     else if (check.hasShortTurns || (load === "silent" && this.isExpired)) turnMs = HEDGE_DELAY_MS;
     for (const [index, relay] of relays.entries()) {
       // Checks are frequent in an outage of the ledger, so they skip the relays for an epoch after one has reported it.
@@ -281,7 +281,11 @@ export class StatusChecker {
       // Overloaded aggregators are silent for all sessions at once, so those reach the validators at a random time before their status expires.
       const [laterCount, remainingMs] = [relays.length - 1 - index, Math.max(this.#validityMs - getAgeMs(this.#checkedAt) - turnMs, 0)];
       const spareMs =
-        laterCount === 1 ? check.jitter * Math.min(remainingMs, epochMs / 2) : !laterCount && isDeferrable() ? remainingMs : 0;
+        laterCount === 1 && !check.isUrgent
+          ? check.jitter * Math.min(remainingMs, epochMs / 2)
+          : !laterCount && isDeferrable()
+            ? remainingMs
+            : 0;
       isProven = await runTurn(relay, laterCount <= 1, turnMs, spareMs);
     }
     if (!isProven) {
