@@ -54,7 +54,7 @@ func TestShortOutageOfTheProviderOrTheLedgerCausesNoDial(t *testing.T) {
 
 func TestBusyAggregatorKeepsItsTurn(t *testing.T) {
 	h := newHarness(t)
-	times := h.runOutage(1500*time.Millisecond, h.Start, func(Source) error { return ErrBusy })
+	times := h.runOutage(1400*time.Millisecond, h.Start, func(Source) error { return ErrBusy })
 	h.expect("it is asked again", len(times[SourceAggregator]) > 1)
 	h.expect("no other node is asked", h.latest.askedMemberCount == 1 && len(times) == 2)
 }
