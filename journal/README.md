@@ -592,6 +592,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Testing and method
 
+- Bug: [The checker refused a forced deletion, depending on the order of two operations](bug-checker-depends-on-the-order-within-a-version.md)
 - Bug: [The load's independent clients did not behave as phones](bug-load-differed-from-phones.md)
 - [Fitting every restore procedure into CI](ci-duration.md)
 - [The independent check of release 0.4](final-check-0.4.md)

@@ -26,3 +26,6 @@ No test was dropped, and no test's limit changed. `.ci/run` now ends with each j
 
 With 7 process tests at once under the race detector, beside the long tests and the restores, two failed for lack of CPU: a flood filled no block, and a load was late. Other tests ran on the machine for part of that time.
 The race job has 4 again, and the restores follow the Go tests of the first phase. The TypeScript tests, which ended that phase, may now outlast it.
+
+In the second run, the host took much of the CPU, and five tests of the first phase failed once: three by timeouts, one by a paused read, and `TestWriteWithAWithheldValueIsNotSaved` because its verdict never came, which is not traced.
+The race detector's tests now follow the other Go tests. That misses the aim of 30 minutes by an estimated 5 to 10.

@@ -44,3 +44,10 @@ The pause in those rows is 6 to 12 times the excess, up to 20 s. At full size it
 
 - Backing off after any f + 1 failures delayed the status check of a client whose aggregators are down. A refused TCP connection costs no node anything, so it does not count.
 - The first model charged an accepted dial 0.3 handshakes, and never completed one. The full-size runs give about 0.12.
+
+## The small stress checks
+
+On a machine whose host took much of its CPU, the one-machine checks of convictions (10 of 21 within 26 s; none with withholding) and of the attestation fallback (no recovery in 18 s) still failed at `da6e2751`, once each. Their aggregators share 30 to 50% of one core, and used all of that before the trigger.
+The check of one key's share failed there too, at 1,232 of 2,000 writes a second, and those of a stall and a crowd did not reach their baseline.
+
+`woodvale-revocations.yaml` on an idle machine, alternating with `73e681da`: write p99 7,483, 82 and 84 ms against 26,978, 95 and 97. The host withheld CPU in the first pair, in which only the new code completed every operation.

@@ -81,6 +81,10 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 		if isRefusal && *isStrict {
 			return refusal.Message != errDelegated.Error()
 		}
+		// A stream repeats its last error for 100 ms, which can span a restart, and closes after 5 s without a heartbeat.
+		if isRefusal && strings.HasPrefix(refusal.Message, "call ") && (strings.HasSuffix(refusal.Message, ": EOF") || strings.HasSuffix(refusal.Message, "i/o timeout")) {
+			return false
+		}
 		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
 	})
 	testutil.RequireNoError(c, err)

@@ -272,7 +272,14 @@ test("under no policy does a session return a value from a log whose status is b
   ];
   const checkCase = async ([handlers, expected]: [Handlers, object], options: Partial<ClientOptions>) => {
     const { client } = await openWithHandlers(context, handlers, options);
-    for (let count = 0; count < 2; count++) await assert.rejects(client.get("demo/key"), expected);
+    await assert.rejects(client.get("demo/key"), expected);
+    // Under "require", reads pause once the first call's report has been unanswered for 1 s.
+    const secondGet = client.get("demo/key");
+    const isPaused = await secondGet.then(
+      () => false,
+      (error: unknown) => options.confirmation === "require" && "reason" in expected && String(error).includes("reads pause"),
+    );
+    if (!isPaused) await assert.rejects(secondGet, expected);
   };
   await Promise.all(cases.flatMap((tested) => POLICIES.map((confirmation) => checkCase(tested, { confirmation }))));
 });
