@@ -32,8 +32,10 @@ func TestLinearizerAllowsEachDeletionToApplyOnce(t *testing.T) {
 		operations     []history.Operation
 		isLinearizable bool
 	}{
-		"forced copy":                              {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7)}, true},
-		"put above it":                             {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
+		"forced copy":  {[]history.Operation{put, late, newOperation(false, skipped, 0, 7, 7)}, true},
+		"put above it": {[]history.Operation{put, late, newOperation(true, skipped+1, 2, 7, 7)}, true},
+		"read and put above a failed call's copy":  {[]history.Operation{put, unknownFirst, newOperation(false, skipped+1, 2, 7, 7), newOperation(true, skipped+1, 2, 7, 7)}, true},
+		"put and read above a failed call's copy":  {[]history.Operation{put, unknownFirst, newOperation(true, skipped+1, 2, 7, 7), newOperation(false, skipped+1, 2, 7, 7)}, true},
 		"conflict within the skip":                 {[]history.Operation{put, conflict, newOperation(true, skipped, 0, 2, 6)}, true},
 		"read within the skip":                     {[]history.Operation{put, newOperation(false, 3, 2, 2, 6), newOperation(true, skipped, 0, 2, 6)}, false},
 		"copy of a successful deletion":            {[]history.Operation{put, confirmed, newOperation(false, skipped, 0, 7, 7)}, false},

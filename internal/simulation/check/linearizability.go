@@ -164,7 +164,9 @@ func isDeletion(operation row) bool { return operation.IsWrite && operation.Valu
 // it has applied with its own version: it is the only write of a version that a successful operation has read or followed.
 // An excluded deletion has an unknown outcome too: its receipt may be on another branch, and its client forces it until that is confirmed.
 func (l *linearizer) listForceableDeletions(operations []row) (deletions []row) {
-	writeCounts, isObserved, lowerVersion := map[uint32]int{}, map[uint32]bool{}, uint32(0)
+	writeCounts, isObserved := map[uint32]int{}, map[uint32]bool{}
+	// lowerVersion is the greatest successful version below currentVersion, whichever operation of currentVersion comes first.
+	var lowerVersion, currentVersion uint32
 	for _, operation := range operations {
 		if operation.IsWrite && operation.GetOutcome() != history.OutcomeConflict {
 			writeCounts[operation.Version]++
@@ -173,13 +175,15 @@ func (l *linearizer) listForceableDeletions(operations []row) (deletions []row) 
 			continue
 		}
 		version := operation.Version
+		if version > currentVersion {
+			lowerVersion, currentVersion = currentVersion, version
+		}
 		if operation.IsWrite {
 			version--
 		}
 		if _, found := isObserved[version]; !found {
 			isObserved[version] = version <= lowerVersion+minForcedSkip
 		}
-		lowerVersion = operation.Version
 	}
 	hasApplied := func(deletion row) bool {
 		return deletion.Version > 0 && writeCounts[deletion.Version] == 1 && isObserved[deletion.Version]
