@@ -67,3 +67,4 @@ The review tried to move the test back to HTTP by first waiting for every pendin
 | Three tests of package `status`, and two of `relayed-status.test.ts` | They follow the [shorter turns](bug-status-turns-outlast-a-call.md). The spread over the validity is now tested on a check for which no response waits. Nobody else has checked these |
 | `retryTimeouts` of the servers' tests | Without `-strict`, it also repeats a call whose stream has ended with EOF or a timeout. Each happened once on a starved machine. Nobody else has checked this |
 | TypeScript's "under no policy does a session return a value" | Under `require`, the second read may fail as paused. The first must still name the status. Nobody else has checked this |
+| `TestEveryReplicaSignsOnlyWhileAQuorumCosigns` | It repeats a read that gets 503 up to three times, and still requires the 429. One slow replica had answered 503. Nobody else has checked this |
