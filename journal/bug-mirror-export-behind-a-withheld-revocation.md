@@ -12,6 +12,13 @@
 
 **Remaining.** A mirror that reaches at most f members, or stops within a second of the suspension, does not know of it. The export with the flag lacks the revocation, and up to a second of confirmed writes.
 
+Two ways to close that were worked out on paper, and not built:
+
+| Rule | Counterexample |
+| --- | --- |
+| One member's report suffices while no quorum answers | A faulty member that outlives the others makes the last copy refuse its export |
+| Without a quorum's status, trust only the entries for which the provider shows a confirmation | An honest provider with `signs_unconfirmed` that has lost its aggregators sends the same messages. The export would then lack every write since that loss, and the mirror may be their only copy |
+
 **Cost.** One status request a second to each member.
 
-**Tests.** `TestLongMigrationDropsThePutsOfAWithheldRevocation` and `TestTrustedSizeFollowsTheMembers`.
+**Tests.** `TestLongMigrationDropsThePutsOfAWithheldRevocation` and `TestTrustedSizeFollowsTheMembers`. `TestMirrorThatReachesOneMemberKnowsOfAWithheldRevocation` is the expected failure.

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/follow"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -48,4 +49,27 @@ func TestMigrationFromTheLatestListingDropsPutsBehindAWithheldRevocation(t *test
 			t.Errorf("with KeepAmbiguousRecords %t, hasPut is %t and the error is %v", keepsRecords, hasPut, err)
 		}
 	}
+}
+
+// The listing has a saved record of the stolen key and a later one of the thief.
+func TestMigrationFromTheLatestListingKeepsOnlyTheSavedRecordsOfAStolenKey(t *testing.T) {
+	saved := newFormat2Log()
+	saved.AppendWrite(saved.NewWrite("honest", "honest/saved", []byte("value")))
+	revocation := protocol.PendingDeletion{Write: *saved.NewWrite("owner", protocol.RegistrationPrefix+"honest", nil), WithheldSize: saved.Size()}
+	latest := forkWithWrite(saved, "honest", "honest/stolen", []byte("forged"))
+	responses := listResponses(latest, 4, protocol.RetireResponse{Deletions: []protocol.PendingDeletion{revocation}})
+	m := &migration{
+		Options:    Options{OwnerKey: protocoltest.NewKey("owner")},
+		exclusions: newExclusions([]protocol.LogConfiguration{protocoltest.NewGenesis(1).Log}, responses, nil),
+	}
+	state := newReplayedState(newBase(t, latest), saved.Checkpoint().TreeHead)
+	state.exclusions = m.exclusions
+	expectNoError(t, state.replaySaved(t.Context(), newNetwork(latest)))
+	state, err := replayWithValues(t.Context(), newNetwork(latest), state, nil)
+	expectNoError(t, err)
+	err = m.resolveAmbiguousRecords(state)
+	if !errors.As(err, new(*AmbiguousRecordsError)) {
+		expectNoError(t, err)
+	}
+	testutil.ExpectFailure(t, err)
 }

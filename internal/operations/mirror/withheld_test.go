@@ -6,6 +6,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -34,4 +35,18 @@ func TestTrustedSizeFollowsTheMembers(t *testing.T) {
 			t.Errorf("%s: the size is %d, with error %v; expected %d", step.name, size, err, step.expectedSize)
 		}
 	}
+}
+
+// Only one member answers, and the others have stopped cosigning for the same deletion.
+func TestMirrorThatReachesOneMemberKnowsOfAWithheldRevocation(t *testing.T) {
+	m := openMirror(t, Options{Path: t.TempDir()})
+	defer m.Close()
+	statuses := []aggregator.Status{{Status: audit.Status{WithheldKey: "key"}}, {}, {}, {}}
+	_, err := m.recordMemberStatuses(make(protocol.AggregatorGroup, 4), statuses, 7)
+	expectNoError(t, err)
+	var failure error
+	if _, err := m.FindTrustedSize(); !errors.Is(err, ErrWithheld) {
+		failure = errors.New("an export takes every entry that the provider has signed")
+	}
+	testutil.ExpectFailure(t, failure)
 }
