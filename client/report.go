@@ -103,7 +103,8 @@ func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-ch
 	parent, supersede := context.WithCancelCause(n.ctx)
 	defer supersede(nil)
 	var isSent atomic.Bool
-	ctx, cancel := context.WithTimeout(transport.WithProgress(parent, func(int) { isSent.Store(true) }), reportTimeout)
+	hinted := transport.WithHint(parent, wire.Encode(&request.Message.View))
+	ctx, cancel := context.WithTimeout(transport.WithProgress(hinted, func(int) { isSent.Store(true) }), reportTimeout)
 	defer cancel()
 	go func() {
 		select {

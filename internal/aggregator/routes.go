@@ -42,6 +42,7 @@ func (m *encodedMessage) Code(c *wire.Codec) { c.Fixed(*m) }
 
 func (a *aggregator) registerRoutes() {
 	server := a.node.PublicServer
+	server.SetHintClassifier(a.intake.newViewHints().classifyHints)
 	server.Handle(protocol.RouteAttest, maxAttestationBytes, a.refuseWithoutDiskSpace(a.intake.handleAttest))
 	server.Handle(protocol.RouteAttestBatch, maxAttestationBatchBytes, a.refuseWithoutDiskSpace(a.intake.handleAttestBatch))
 	server.Handle(api.RouteCosign, protocol.MaxMessageBytes, a.handleCosign)

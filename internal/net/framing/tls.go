@@ -14,7 +14,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// ALPN names. A client offers the last two to describe itself; no server selects them.
+// ALPN names. A client offers the last three to describe itself; no server selects them.
 const (
 	ProtocolHTTP1 = "http/1.1"
 	ProtocolHTTP2 = "h2"
@@ -22,7 +22,12 @@ const (
 	ProtocolPinned = "tallyrod-pinned"
 	// ProtocolNode offers a client certificate.
 	ProtocolNode = "tallyrod-node"
+	// ProtocolHintPrefix precedes a hint, which tells the node before the handshake what the connection is for.
+	ProtocolHintPrefix = "tallyrod-hint:"
 )
+
+// MaxHints bounds the hints of one ClientHello, so that they are in its first TCP segment.
+const MaxHints = 4
 
 // NewCertificate returns a self-signed certificate for key. Only its public key
 // is ever checked, so it is valid at any clock reading.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -67,6 +68,16 @@ func (l *polledListener) Accept() (net.Conn, error) {
 		conn.remoteAddress = net.TCPAddr{IP: remote.Addr[:], Port: remote.Port}
 	}
 	return conn, nil
+}
+
+// peekSocket returns the bytes that socket has received, up to the size of buffer, and leaves them unread. No other goroutine has socket yet.
+func peekSocket(socket net.Conn, buffer []byte) []byte {
+	count, _, errno := syscall.RawSyscall6(unix.SYS_RECVFROM, uintptr(socket.(*polledConn).descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), unix.MSG_PEEK, 0, 0)
+	if errno != 0 {
+		return nil
+	}
+	return buffer[:count]
 }
 
 // isHungUp reports whether the client of a public port has closed socket. The poller may not have seen that yet.

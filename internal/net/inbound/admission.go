@@ -74,7 +74,8 @@ func (s *Server) classifyConn(conn *serverConn) {
 
 // removeConn may be called twice for one connection. The caller holds s.mutex.
 func (s *Server) removeConn(conn *serverConn) {
-	if delete(s.conns, conn); conn.isRegistered.Swap(false) {
+	delete(s.conns, conn)
+	if s.connCount.Store(int64(len(s.conns))); conn.isRegistered.Swap(false) {
 		s.registeredConnCounts[conn.nodeKey]--
 	}
 }
@@ -113,6 +114,8 @@ func (c *serverConn) markActive() { c.lastActive.Store(int64(time.Since(clockOri
 func (c *serverConn) getEvictionRank(now time.Duration) time.Duration {
 	lastActive := time.Duration(c.lastActive.Load())
 	switch {
+	case c.isPrioritized.Load() && !hasHangUpEvent(c.socket):
+		return now + c.server.options.IOTimeout
 	case !c.isQueued.Load():
 		return lastActive + time.Duration(min(c.callCount.Load(), 1))*c.server.options.IOTimeout
 	case hasHangUpEvent(c.socket):

@@ -32,10 +32,13 @@ type serverConn struct {
 	isRegistered atomic.Bool
 	isEdge       atomic.Bool
 	// isQueued says that the ClientHello waits for its key exchange.
-	isQueued   atomic.Bool
-	callCount  atomic.Int64
-	lastActive atomic.Int64 // in nanoseconds since clockOrigin
-	usage      admission.Usage
+	isQueued atomic.Bool
+	// isPrioritized says that the connection is not HandshakeOrdinary, and has not had its key exchange. Only the handshake uses class.
+	isPrioritized atomic.Bool
+	class         helloClass
+	callCount     atomic.Int64
+	lastActive    atomic.Int64 // in nanoseconds since clockOrigin
+	usage         admission.Usage
 
 	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests, and of the spooled ones.
 	unsentBytes atomic.Int64
@@ -68,24 +71,29 @@ func isTransientAcceptError(err error) bool {
 }
 
 func (s *Server) startConn(ctx context.Context, socket net.Conn) {
+	s.startClassifiedConn(ctx, socket, helloClass{})
+}
+
+// startClassifiedConn takes a socket that is ordinary or not yet classified.
+func (s *Server) startClassifiedConn(ctx context.Context, socket net.Conn, class helloClass) {
 	if !s.handshakes.admitsSource(getSourcePrefix(socket.RemoteAddr())) {
 		s.overloadCount.Add(1)
 		_ = socket.Close()
-	} else if conn := s.addConn(ctx, socket); conn != nil {
+	} else if conn := s.addConn(ctx, socket, class); conn != nil {
 		s.handshakes.unstarted <- struct{}{}
 		go conn.serve()
 	}
 }
 
 // addConn closes socket and returns nil unless it is admitted.
-func (s *Server) addConn(ctx context.Context, socket net.Conn) *serverConn {
+func (s *Server) addConn(ctx context.Context, socket net.Conn, class helloClass) *serverConn {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.admitConn() {
 		_ = socket.Close()
 		return nil
 	}
-	conn := &serverConn{Conn: socket, socket: socket, id: lastConnID.Add(1), server: s, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
+	conn := &serverConn{Conn: socket, socket: socket, id: lastConnID.Add(1), server: s, class: class, httpResponse: httpResponse{ready: make(chan struct{}, 1)}, betweenRequests: true}
 	// A peer's messages are on the critical path of a commit, so they are not polled in batches.
 	if !s.options.PeersOnly && s.attachPoller(ctx, conn) != nil {
 		s.overloadCount.Add(1)
@@ -98,13 +106,17 @@ func (s *Server) addConn(ctx context.Context, socket net.Conn) *serverConn {
 		conn.unpark()
 	})
 	s.conns[conn] = struct{}{}
+	s.connCount.Store(int64(len(s.conns)))
+	conn.isPrioritized.Store(class.get != nil)
 	conn.markActive()
 	s.goroutines.Add(1)
 	return conn
 }
 
 func (c *serverConn) serve() {
-	<-c.server.handshakes.unstarted
+	if c.class.get == nil {
+		<-c.server.handshakes.unstarted
+	}
 	switch applicationProtocol, err := c.runHandshake(); {
 	case err != nil:
 		c.markStarted()

@@ -47,7 +47,11 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	if err := c.readFirstRecord(buffer[:]); err != nil {
 		return err
 	}
-	if c.owner.isQueued.Store(true); c.wait > 0 && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
+	if !c.owner.class.isKnown {
+		c.owner.class = c.owner.server.classifyHello(c.firstRecord)
+		c.owner.isPrioritized.Store(c.owner.class.get != nil)
+	}
+	if c.owner.isQueued.Store(true); c.wait > 0 && c.owner.class.get == nil && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
 		_ = wait.Sleep(c.ctx, c.wait) // The end of c.ctx closes the socket.
 	}
 	// A refusal before this point costs no parsing, no stack and no alert.
@@ -55,6 +59,7 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 		return err
 	}
 	c.owner.lastActive.Store(int64(time.Since(clockOrigin) + firstCallTime))
+	c.owner.isPrioritized.Store(false)
 	if c.owner.isQueued.Store(false); isHungUp(c.Conn) {
 		return io.EOF
 	}
@@ -80,9 +85,20 @@ func (c *handshakeConn) acquireSlot(ctx context.Context) error {
 	if c.hasSlot {
 		return nil
 	}
-	err := c.queue.acquireSlot(ctx, getSourcePrefix(c.RemoteAddr()))
+	err := c.queue.acquireClassifiedSlot(ctx, getSourcePrefix(c.RemoteAddr()), c.getClass)
 	c.hasSlot = err == nil
 	return err
+}
+
+func (c *handshakeConn) getClass() (class HandshakeClass) {
+	if c.owner.class.get == nil {
+		return HandshakeOrdinary
+	}
+	if class = c.owner.class.get(); class == HandshakeOrdinary {
+		c.owner.class.get = nil
+		c.owner.isPrioritized.Store(false)
+	}
+	return class
 }
 
 func (c *handshakeConn) releaseSlot() {

@@ -30,6 +30,8 @@ func newPublicListener(listener *net.TCPListener, _ bool) (deadlineListener, err
 	return listener, nil
 }
 
+func peekSocket(net.Conn, []byte) []byte { return nil }
+
 func isHungUp(net.Conn) bool { return false }
 
 func hasHangUpEvent(net.Conn) bool { return false }

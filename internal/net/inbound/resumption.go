@@ -49,12 +49,11 @@ func allowsShortResumption(config *tls.Config, record []byte) bool {
 // parseClientHello returns the ticket of a record with a ClientHello (RFC 8446, section 4.1.2), or nil unless it has exactly one.
 func parseClientHello(record cryptobyte.String) (ticket []byte, hasX25519Share bool) {
 	const (
-		fixedBytes, ticketAgeBytes               = 5 + 4 + 2 + 32, 4 // record header, message header, version and random
+		ticketAgeBytes                           = 4
 		extensionPreSharedKey, extensionKeyShare = 41, 51
 	)
-	var skipped, extensions, extension, list, element cryptobyte.String
-	if !record.Skip(fixedBytes) || !record.ReadUint8LengthPrefixed(&skipped) || !record.ReadUint16LengthPrefixed(&skipped) ||
-		!record.ReadUint8LengthPrefixed(&skipped) || !record.ReadUint16LengthPrefixed(&extensions) {
+	var extensions, extension, list, element cryptobyte.String
+	if !skipToExtensions(&record) || !record.ReadUint16LengthPrefixed(&extensions) {
 		return nil, false
 	}
 	for kind := uint16(0); extensions.ReadUint16(&kind) && extensions.ReadUint16LengthPrefixed(&extension); {
@@ -69,4 +68,11 @@ func parseClientHello(record cryptobyte.String) (ticket []byte, hasX25519Share b
 		}
 	}
 	return ticket, hasX25519Share
+}
+
+// skipToExtensions advances a record with a ClientHello to the length of its extensions.
+func skipToExtensions(record *cryptobyte.String) bool {
+	const fixedBytes = 5 + 4 + 2 + 32 // record header, message header, version and random
+	var skipped cryptobyte.String
+	return record.Skip(fixedBytes) && record.ReadUint8LengthPrefixed(&skipped) && record.ReadUint16LengthPrefixed(&skipped) && record.ReadUint8LengthPrefixed(&skipped)
 }

@@ -116,6 +116,9 @@ type Server struct {
 
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
+	classifyHints                   HintClassifier // may be nil
+	// connCount is len(conns).
+	connCount atomic.Int64
 
 	mutex                sync.Mutex
 	conns                map[*serverConn]struct{}
@@ -230,6 +233,12 @@ func (s *Server) Serve(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, s.Close)
+	startConn := s.startConn
+	if s.classifyHints != nil {
+		var stop func()
+		startConn, stop = s.startSocketSorter(ctx)
+		defer stop()
+	}
 	for {
 		socket, err := s.listener.Accept()
 		switch {
@@ -240,7 +249,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		case err != nil:
 			return fmt.Errorf("accept on %s: %w", s.Address(), err)
 		default:
-			s.startConn(ctx, socket)
+			startConn(ctx, socket)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type target struct {
 	proxy      *url.URL    // nil for a direct connection
 	dialSocket DialFunc
 	onDial     func(time.Time, DialStage) // may be nil
+	// takeHints, unless it is nil, returns the ALPN names of the hints for the next ClientHello.
+	takeHints func() []string
 }
 
 func parseEndpoint(endpoint protocol.Endpoint, options ClientOptions) (target, error) {
@@ -152,7 +154,7 @@ func (t target) dial(ctx context.Context, wrapSocket func(net.Conn) net.Conn) (c
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	secured := tls.Client(wrapSocket(socket), t.tlsConfig)
+	secured := tls.Client(wrapSocket(socket), t.getTLSConfig())
 	if err := runHandshake(ctx, secured, t.tlsConfig); err != nil {
 		_ = socket.Close()
 		return nil, nil, err

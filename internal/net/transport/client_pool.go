@@ -63,6 +63,8 @@ type connPool struct {
 	// Every dial since outageTime has failed, the latest with dialErr. None starts before redialTime.
 	dialErr                error
 	outageTime, redialTime time.Time
+	// sentHints are those of the latest ClientHello that had any.
+	sentHints []string
 }
 
 // connWaiter is a call without a connection. It is in connPool.waiters unless pipelinedCall is set.
@@ -75,6 +77,8 @@ type connWaiter struct {
 	request []byte
 	// sent is notified when the request is pipelined. The call reports that itself, because no callback may run under connPool.mutex.
 	sent chan struct{}
+	// hint is the ALPN name for WithHint until a ClientHello has it, and otherwise empty.
+	hint string
 }
 
 type httpConn struct {
@@ -104,6 +108,7 @@ type connLease struct {
 func newConnPool(target target, maxConns int, prefersOneConn bool) *connPool {
 	p := &connPool{target: target, maxConns: maxConns, prefersOneConn: prefersOneConn, open: map[*httpConn]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.target.takeHints = p.takeHints
 	return p
 }
 
@@ -120,6 +125,7 @@ func (p *connPool) acquireConn(ctx context.Context, request []byte) connLease {
 	}
 	waiting := &connWaiter{arrivalTime: time.Now(), leases: make(chan connLease, 1), request: request, sent: make(chan struct{}, 1)}
 	waiting.element = p.waiters.PushBack(waiting)
+	defer p.addHint(ctx, waiting)()
 	p.sendPipelinedCalls()
 	p.startDials()
 	p.mutex.Unlock()
@@ -357,15 +363,19 @@ func (p *connPool) dialAtOnce() {
 		maxDialCount = 1 // A second handshake with a stalled node would end no sooner than the first.
 	}
 	if p.prefersOneConn && p.dialErr != nil && len(p.open) == 0 {
-		for maxDialCount = 1; p.waiters.Len() > 0 && time.Now().Before(p.redialTime); {
+		for maxDialCount = 1; p.waiters.Len() > 0 && time.Now().Before(p.redialTime) && !p.hasNewHint(); {
 			p.answerWaiter(connLease{err: p.dialErr})
 		}
 	}
 	for p.dialCount < min(p.waiters.Len(), p.maxConns-len(p.open), maxDialCount) {
-		ctx, cancel := context.WithCancel(p.ctx)
-		p.dialCount, p.dialTime, p.abandonDial, p.isDialRequested = p.dialCount+1, time.Now(), cancel, false
-		go p.dial(ctx, cancel)
+		p.startDial()
 	}
+}
+
+func (p *connPool) startDial() {
+	ctx, cancel := context.WithCancel(p.ctx)
+	p.dialCount, p.dialTime, p.abandonDial, p.isDialRequested = p.dialCount+1, time.Now(), cancel, false
+	go p.dial(ctx, cancel)
 }
 
 // abandonUnneededDial ends a dial that no call needs any more, if it is slow or with isImmediate. After a stall, the node then skips its handshake.

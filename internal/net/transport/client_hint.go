@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"slices"
+	"time"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
+)
+
+// hintDialDelay is how long a call waits for a handshake that lacks its hint. It exceeds the two round trips of a phone.
+const hintDialDelay = 500 * time.Millisecond
+
+type hintKey struct{}
+
+// WithHint makes an HTTP call that needs a connection send hint in the ClientHello, unencrypted, so that the node can
+// serve that handshake first (journal/view-hints.md). hint has at most 241 bytes. A node or proxy that knows no hints ignores it.
+func WithHint(ctx context.Context, hint []byte) context.Context {
+	return context.WithValue(ctx, hintKey{}, framing.ProtocolHintPrefix+string(hint))
+}
+
+func (t target) getTLSConfig() *tls.Config {
+	if t.takeHints == nil {
+		return t.tlsConfig
+	}
+	hints := t.takeHints()
+	if len(hints) == 0 {
+		return t.tlsConfig
+	}
+	config := t.tlsConfig.Clone()
+	config.NextProtos = slices.Concat(config.NextProtos, hints)
+	return config
+}
+
+// takeHints returns the distinct hints of the latest waiters that no ClientHello has had.
+func (p *connPool) takeHints() (hints []string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for element := p.waiters.Back(); element != nil && len(hints) < framing.MaxHints; element = element.Prev() {
+		waiting := element.Value.(*connWaiter)
+		if waiting.hint != "" && !slices.Contains(hints, waiting.hint) {
+			hints = append(hints, waiting.hint)
+		}
+		waiting.hint = ""
+	}
+	if len(hints) > 0 {
+		p.sentHints = hints
+	}
+	return hints
+}
+
+// The caller of each method below holds the mutex.
+
+// addHint gives waiting the hint of ctx, if that has one. The call runs stop when it waits no more.
+func (p *connPool) addHint(ctx context.Context, waiting *connWaiter) (stop func() bool) {
+	hint, _ := ctx.Value(hintKey{}).(string)
+	if hint == "" || p.target.tlsConfig == nil {
+		return func() bool { return false }
+	}
+	waiting.hint = hint
+	// The provider can start a handshake that is queued for seconds, with a harmless view, just before it cheats.
+	return time.AfterFunc(hintDialDelay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		isBehindHandshake := !p.handshakeTime.IsZero() && !p.handshakeTime.Before(p.dialTime)
+		if isBehindHandshake && p.hasNewHint() && p.dialCount < min(minConcurrentDials, p.maxConns-len(p.open)) {
+			p.startDial()
+		}
+	}).Stop
+}
+
+// hasNewHint reports whether a waiter has a hint that the node has not just received.
+func (p *connPool) hasNewHint() bool {
+	for element := p.waiters.Back(); element != nil; element = element.Prev() {
+		if hint := element.Value.(*connWaiter).hint; hint != "" && !slices.Contains(p.sentHints, hint) {
+			return true
+		}
+	}
+	return false
+}
