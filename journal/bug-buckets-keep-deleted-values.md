@@ -16,8 +16,8 @@
 
 **The race.** A write may need the same bytes between the check and the deletion, and find the object present. So the hash is marked before the check, and a marked object counts as absent. The mark lasts 15 minutes, for which S3 accepts a signed request, and the new copy stays on the disk meanwhile. A restart forgets the marks; the periodic verification would then fetch a lost value from a peer.
 
-**Not fixed.** The servers' bucket keeps large values after a lifecycle rule has deleted their archives. The replicas share each object, and one that is paused between its check and its deletion could remove a value that the others have since dropped from their disks. That needs a name for each write instead of each content.
+The servers share their objects, and so [need a name for each write](bug-servers-bucket-keeps-deleted-values.md).
 
 **Cost.** The permission `s3:DeleteObject`. A second request for each value of an earlier release.
 
-**Tests.** `TestReplacedValueLeavesTheBucket`, and the cases `own-values` and `deletion-race` of `TestSeaweedFS`. Its case `expired-archive` is the expected failure.
+**Tests.** `TestReplacedValueLeavesTheBucket`, and the cases `own-values` and `deletion-race` of `TestSeaweedFS`.

@@ -141,6 +141,10 @@ func TestObjectStorage(t *testing.T) {
 
 	c.waitUntilWritePruned(deployment.RoleServer, "demo/key", 2)
 	testutil.WaitUntil(t, commandTimeout, "every value is uploaded", func() bool { return c.countLocalValues() == 0 })
+	testutil.WaitUntil(t, commandTimeout, "only the archives have the replaced value", func() bool {
+		names := storage.ListObjects(protocol.HashBytes([]byte(first)).String())
+		return len(names) == 1 && strings.Contains(names[0], "/entries/")
+	})
 	c.wipeNode(servers[0], "loaded a snapshot")
 	c.expectValue("demo/key", second)
 	var page protocol.EntriesResponse

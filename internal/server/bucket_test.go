@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +27,8 @@ func startClusterWithBucket(t *testing.T, values ...[]byte) (*testCluster, *sync
 		objects.Store(protocol.HashBytes(value).String(), value)
 	}
 	bucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if value, found := objects.Load(path.Base(request.URL.Path)); found && value == nil {
+		hash, _, _ := strings.Cut(path.Base(request.URL.Path), "-")
+		if value, found := objects.Load(hash); found && value == nil {
 			writer.WriteHeader(http.StatusForbidden)
 			return
 		} else if found {

@@ -15,7 +15,7 @@ import (
 // enforceRetention deletes the entries and superseded values that are older
 // than Config.Retention and that a final consistent verdict covers.
 func (r *replica) enforceRetention(ctx context.Context) error {
-	interval := min(r.config.Retention/4, 10*time.Minute)
+	interval := r.getRetentionInterval()
 	if r.isDiskFull {
 		interval = min(interval, fullDiskPruneInterval)
 	}
@@ -29,6 +29,10 @@ func (r *replica) enforceRetention(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func (r *replica) getRetentionInterval() time.Duration {
+	return min(r.config.Retention/4, 10*time.Minute)
 }
 
 // appendIdleTicks keeps an idle log growing. Every node keeps the last tile of entries with their values, and prunes only as the log advances.
@@ -72,6 +76,22 @@ func (r *replica) uploadValues(ctx context.Context) error {
 		r.values.RunUploads(ctx, r.node.Logger)
 	}
 	return nil
+}
+
+// archiveValues moves the replaced values of pruned entries to the archives in the bucket, if there is one.
+func (r *replica) archiveValues(ctx context.Context) error {
+	if r.values == nil {
+		return nil
+	}
+	return wait.Repeat(ctx, r.getRetentionInterval(), func() error {
+		if r.store.GetStatus().FirstIndex == 0 {
+			return nil
+		}
+		if err := r.values.ArchiveReleasedValues(ctx, r.getSavedSize()); err != nil && ctx.Err() == nil {
+			r.node.Logger.Error("replaced values stay under values/ in object storage; moving them needs s3:ListBucket and s3:DeleteObject", "error", err)
+		}
+		return nil
+	})
 }
 
 // findExpiredEnd returns the index after the entries below auditedSize whose timestamp is not after cutoff.

@@ -230,6 +230,9 @@ func (r *replica) openStore(ctx context.Context) (err error) {
 	} else if err = r.store.CheckHashArchive(); err != nil {
 		return node.ConfigError{Err: err}
 	}
+	if r.values != nil {
+		r.values.Writes = r.store
+	}
 	return nil
 }
 
@@ -284,7 +287,7 @@ func (r *replica) listTasks() []func(context.Context) error {
 	}
 	return append(r.cluster.ListLoops(),
 		r.node.Serve, r.sequencer.run, r.runRounds, r.runLargeAnswers, r.confirmer.runTimer, r.confirmer.streamLog, r.ledger.run,
-		r.enforceRetention, r.reloadMembership, r.uploadValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
+		r.enforceRetention, r.reloadMembership, r.uploadValues, r.archiveValues, r.uploadHashes, r.backfillLog, r.relay.Run, r.runDownloads, r.firstChecks.run, r.secondChecks.run,
 		r.repairValues, r.stager.releasePins, r.pollAggregatorDisks, r.appendIdleTicks,
 	)
 }

@@ -78,7 +78,7 @@ func TestBucketOutageDelaysNoLocalValue(t *testing.T) {
 	var isRequested atomic.Bool
 	// Uploads are refused, and the download of one value never ends.
 	bucket := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, protocol.HashBytes(uploaded).String()) {
+		if strings.Contains(request.URL.Path, protocol.HashBytes(uploaded).String()) {
 			isRequested.Store(true)
 			<-t.Context().Done()
 		}

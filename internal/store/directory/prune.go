@@ -2,7 +2,9 @@ package directory
 
 import (
 	"encoding/binary"
+	"slices"
 
+	"github.com/tallyrod/tallyrod/internal/store/values"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -128,6 +130,21 @@ func (s *Store) IsBlobUnused(hash protocol.Hash) (isUnused bool, err error) {
 		return false, err
 	}
 	return true, s.database.sync()
+}
+
+// IsWriteReleased reports whether the first savedSize entries have replaced write, and Prune has deleted its entry.
+// It is false while the store lacks a part of its history, which may have that entry.
+func (s *Store) IsWriteReleased(write *values.Missing, savedSize uint64) (bool, error) {
+	scanned, isReferenced := s.current.Load(), false
+	referencePrefix := binary.BigEndian.AppendUint64(slices.Concat(write.ValueHash[:], write.KeyHash[:]), write.Version)
+	err := s.scanBlobReferences(scanned, referencePrefix, func(blobReference, links) error {
+		isReferenced = true
+		return errStopScan
+	})
+	if held := scanned.state.Load(); err != nil || isReferenced || held.MissingCount > 0 || held.FirstIndex > savedSize {
+		return false, err
+	}
+	return s.isReplacedAt(scanned, &write.KeyHash, write.Version, savedSize)
 }
 
 // runIfBlobIsUnused calls action unless a record, an entry, a pin or a transfer needs the blob with hash. action blocks the writer.

@@ -1,8 +1,8 @@
 // Package objectstore keeps a node's large values and pruned entries in S3-compatible storage.
 //
-// All replicas share one bucket. An object's name determines its content, and
-// only [OwnValues] deletes any. Local data is dropped only after its object has
-// been read back, and every object that is read is checked against a hash.
+// All replicas share one bucket. An object's name determines its content.
+// Local data is dropped only after its object has been read back, and every
+// object that is read is checked against a hash.
 package objectstore
 
 import (
@@ -159,6 +159,14 @@ func (b *Bucket) ensureObject(ctx context.Context, target object, load func() ([
 	}
 	if _, err := b.download(ctx, target); err == nil {
 		return nil
+	}
+	return b.replaceObject(ctx, target, load)
+}
+
+// replaceObject uploads the result of load, and returns nil once the bucket has returned it.
+func (b *Bucket) replaceObject(ctx context.Context, target object, load func() ([]byte, error)) error {
+	if b.uploadBackoff.isActive() {
+		return errBackingOff
 	}
 	content, err := load()
 	if err == nil {

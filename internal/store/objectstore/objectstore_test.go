@@ -43,6 +43,7 @@ func requireRefusal(t *testing.T, err error, code protocol.ErrorCode) {
 type fixture struct {
 	*testing.T
 	server *s3test.Server
+	prefix string
 	bucket *objectstore.Bucket
 	values *objectstore.Values
 	store  *directory.Store
@@ -53,7 +54,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
-	f := &fixture{T: t, server: server, random: rand.NewChaCha8([32]byte{}), valueByIndex: map[uint64][]byte{}, versions: map[string]uint64{}}
+	f := &fixture{T: t, server: server, prefix: prefix, random: rand.NewChaCha8([32]byte{}), valueByIndex: map[uint64][]byte{}, versions: map[string]uint64{}}
 	config := server.Config
 	config.Prefix = prefix
 	var err error
@@ -67,6 +68,7 @@ func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
 		},
 	})
 	testutil.RequireNoError(t, err)
+	f.values.Writes = f.store
 	t.Cleanup(func() { testutil.RequireNoError(t, f.store.Close()) })
 	return f
 }
@@ -74,6 +76,10 @@ func newFixture(t *testing.T, server *s3test.Server, prefix string) *fixture {
 func (f *fixture) writeValue(key string, length int) []byte {
 	value := make([]byte, length)
 	_, _ = f.random.Read(value)
+	return f.writeBytes(key, value)
+}
+
+func (f *fixture) writeBytes(key string, value []byte) []byte {
 	f.versions[key]++
 	write := protocol.Write{Key: key, Version: f.versions[key], ValueHash: protocol.HashBytes(value)}
 	testLog.SignWrite(&write, ownerKey)
@@ -167,6 +173,8 @@ func TestSeaweedFS(t *testing.T) {
 		"archive": checkArchiveKeepsHistory, "wrong-value": checkWrongValueIsRefused, "wrong-archive": checkWrongArchiveIsRefused,
 		"outage": checkOutageLosesNothing, "snapshot": checkSnapshotOmitsSharedValues, "credentials": checkWrongCredentialsLoseNothing,
 		"own-values": checkOnlyOwnUnusedValuesAreDeleted, "deletion-race": checkValueThatIsNeededDuringItsDeletionStays, "expired-archive": checkValuesLeaveWithTheirArchive,
+		"late-deletion": checkLateDeletionKeepsARewrittenValue, "unsaved-replacement": checkValueStaysUntilItsReplacementIsSaved,
+		"write-without-value": checkWriteWithoutALocalValueGetsItsOwnObject, "earlier-release": checkObjectOfAnEarlierReleaseStays,
 	} {
 		t.Run(name, func(t *testing.T) { check(newFixture(t, server, name)) })
 	}

@@ -161,7 +161,7 @@ func (v *OwnValues) deleteIfUnused(ctx context.Context, user ValueUser, hash pro
 	isUnused, err := user.IsBlobUnused(hash)
 	switch {
 	case isUnused && err == nil:
-		return v.bucket.deleteValue(ctx, hash)
+		return v.bucket.deleteObject(ctx, makeValueObject(hash))
 	case wasMarked:
 		v.deletionTimes.Store(hash, previous)
 	default:
@@ -202,37 +202,51 @@ func (v *OwnValues) deleteEarlierValues(ctx context.Context) error {
 	deletions, ctx := errgroup.WithContext(ctx)
 	deletions.SetLimit(maxConcurrentUploads)
 	for _, hash := range hashes {
-		deletions.Go(func() error { return earlier.deleteValue(ctx, hash) })
+		deletions.Go(func() error { return earlier.deleteObject(ctx, makeValueObject(hash)) })
 	}
 	return errors.Join(err, deletions.Wait())
 }
 
 // listValues returns the hashes of the first maxDeletions values whose hexadecimal name follows after.
 func (b *Bucket) listValues(ctx context.Context, after string) (hashes []protocol.Hash, err error) {
+	names, err := b.listValueNames(ctx, "", after)
+	for _, name := range names {
+		var hash protocol.Hash
+		if hash.UnmarshalText([]byte(name)) == nil {
+			hashes = append(hashes, hash)
+		}
+	}
+	return hashes, err
+}
+
+// listValueNames returns the first maxDeletions names in valueDirectory that start with namePrefix and follow after.
+func (b *Bucket) listValueNames(ctx context.Context, namePrefix, after string) (names []string, err error) {
 	ctx, progress := watchProgress(ctx)
 	defer progress.stop()
-	prefix := path.Join(b.prefix, path.Dir(makeValueObject(protocol.Hash{}).name)) + "/"
-	for listed := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix, StartAfter: prefix + after, Recursive: true}) {
-		var hash protocol.Hash
-		if listed.Err != nil {
-			return hashes, fmt.Errorf("list the values in %s: %w", b.location, listed.Err)
-		} else if hash.UnmarshalText([]byte(strings.TrimPrefix(listed.Key, prefix))) != nil {
-			continue
+	prefix := path.Join(b.prefix, valueDirectory) + "/"
+	options := minio.ListObjectsOptions{Prefix: prefix + namePrefix, Recursive: true}
+	if after != "" {
+		options.StartAfter = prefix + after
+	}
+	for listed := range b.client.ListObjectsIter(ctx, b.name, options) {
+		if minio.ToErrorResponse(listed.Err).Code == minio.NoSuchKey {
+			break // No object has the prefix.
+		} else if listed.Err != nil {
+			return names, fmt.Errorf("list the values in %s: %w", b.location, listed.Err)
 		}
-		if hashes = append(hashes, hash); len(hashes) == maxDeletions {
+		if names = append(names, strings.TrimPrefix(listed.Key, prefix)); len(names) == maxDeletions {
 			break
 		}
 	}
-	return hashes, ctx.Err()
+	return names, ctx.Err()
 }
 
-func (b *Bucket) deleteValue(ctx context.Context, hash protocol.Hash) error {
+func (b *Bucket) deleteObject(ctx context.Context, target object) error {
 	ctx, progress := watchProgress(ctx)
 	defer progress.stop()
-	name := makeValueObject(hash).name
-	if err := b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{}); err != nil {
+	if err := b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, target.name), minio.RemoveObjectOptions{}); err != nil {
 		b.failures.Inc()
-		return fmt.Errorf("delete %s from %s: %w", name, b.location, err)
+		return fmt.Errorf("delete %s from %s: %w", target.name, b.location, err)
 	}
 	return nil
 }

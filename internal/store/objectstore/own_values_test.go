@@ -3,7 +3,6 @@ package objectstore_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -52,7 +51,8 @@ func checkOnlyOwnUnusedValuesAreDeleted(f *fixture) {
 	for _, next := range append(others, earlier, owner) {
 		f.openOwnValues(next, "used", "unused")
 	}
-	shared := f.writeValue("key", directory.MaxInlineValueBytes+1) // An earlier release has the names of a server.
+	f.values.Writes = nil // An earlier release has the names of that release's servers.
+	shared := f.writeValue("key", directory.MaxInlineValueBytes+1)
 	f.uploadValues()
 	own := f.openOwnValues(owner) // It has lost its disk.
 	deleteUnused := func(user valueUser) {
@@ -98,23 +98,4 @@ func checkValueThatIsNeededDuringItsDeletionStays(f *fixture) {
 	if _, err := own.GetLocal(hash); err != nil {
 		f.Errorf("the local copy is gone while a deletion may still arrive: %v", err)
 	}
-}
-
-// It is an expected failure: a server never deletes a value from its bucket.
-func checkValuesLeaveWithTheirArchive(f *fixture) {
-	replaced := f.writeValue("key", directory.MaxInlineValueBytes+1)
-	f.writeValue("key", 1)
-	f.fillLog(2 * directory.ArchiveEntries)
-	f.uploadValues()
-	testutil.RequireNoError(f.T, f.store.Prune(f.archiveEntries()))
-	for _, name := range f.server.ListObjects("expired-archive/v1/" + testLog.ID.String() + "/entries/") {
-		f.removeObject(name)
-	}
-	testutil.RequireNoError(f.T, f.store.Prune(f.store.Size()))
-	f.uploadValues()
-	var err error
-	if names := f.server.ListObjects(protocol.HashBytes(replaced).String()); len(names) > 0 {
-		err = fmt.Errorf("the bucket has %q, whose archive is deleted", names)
-	}
-	testutil.ExpectFailure(f.T, err)
 }

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,12 +30,15 @@ const (
 	// maxPendingReads bounds the callers that an unresponsive bucket can block.
 	maxPendingReads = 512
 	maxCacheBytes   = 128 << 20
+	valueDirectory  = "values"
 )
 
 // ErrLostValue says that the bucket has answered, and that a value's object is missing or corrupt.
 var ErrLostValue = errors.New("the value is lost")
 
 var errWrongValue = errors.New("wrong content")
+
+func isLost(err error) bool { return errors.Is(err, errMissing) || errors.Is(err, errWrongValue) }
 
 // Values is a values.SharedBlobStore. It writes to the local disk only, so
 // the bucket never delays a batch; UploadPending moves the values to the bucket.
@@ -43,6 +47,8 @@ type Values struct {
 	values.BlobStore
 	// RunIfMovable calls action unless the value with hash must stay on the local disk. By default none must. Set it before the first upload.
 	RunIfMovable func(hash protocol.Hash, action func() error) error
+	// Writes gives each write an object of its own. Without it, objects are named by their content alone. Set it before the first use.
+	Writes WriteIndex
 
 	// bucket takes the uploads, and is the first of sources.
 	bucket       *Bucket
@@ -69,7 +75,7 @@ func (b *Bucket) NewValues(ctx context.Context, local values.BlobStore) *Values 
 }
 
 func makeValueObject(hash protocol.Hash) object {
-	return object{name: "values/" + hash.String(), maxBytes: protocol.MaxValueBytes, check: func(content []byte) error {
+	return object{name: path.Join(valueDirectory, hash.String()), maxBytes: protocol.MaxValueBytes, check: func(content []byte) error {
 		if actual := protocol.HashBytes(content); actual != hash {
 			return fmt.Errorf("%w: it has SHA-256 %s", errWrongValue, actual)
 		}
@@ -83,30 +89,34 @@ func (v *Values) GetLocation() string { return v.bucket.location }
 // GetLocal implements values.SharedBlobStore.
 func (v *Values) GetLocal(hash protocol.Hash) ([]byte, error) { return v.BlobStore.Get(hash) }
 
-// IsShared implements values.SharedBlobStore.
+// IsShared implements values.SharedBlobStore. If a current write lacks its own object, it writes any other copy to the local disk, from which that is uploaded.
 func (v *Values) IsShared(hash protocol.Hash) (bool, error) {
 	if _, isDeleted := v.deletionTimes.Load(hash); isDeleted {
 		return false, nil
 	}
+	var needsUpload bool
 	if _, wasCorrupt := v.corruptHashes.Load(hash); !wasCorrupt {
-		for _, source := range v.sources {
-			if exists, err := source.probeValue(v.ctx, hash); exists || err != nil {
-				return exists, err
-			}
+		exists, hasCurrentWrite, err := v.probeWrites(hash)
+		for index := 0; index < len(v.sources) && !exists && err == nil; index++ {
+			exists, err = v.sources[index].probeObject(v.ctx, makeValueObject(hash))
+		}
+		if needsUpload = hasCurrentWrite; exists || err != nil {
+			return exists, err
 		}
 	}
-	_, err := v.downloadToCache(hash)
+	value, err := v.downloadToCache(hash)
 	if errors.Is(err, ErrLostValue) {
 		return false, nil
+	} else if err == nil && needsUpload {
+		err = v.Put(hash, value)
 	}
 	return err == nil, err
 }
 
-// probeValue sends a HEAD request. Its 404 has no error document, so it may be a proxy's and proves no absence.
-func (b *Bucket) probeValue(ctx context.Context, hash protocol.Hash) (exists bool, err error) {
+// probeObject sends a HEAD request. Its 404 has no error document, so it may be a proxy's and proves no absence.
+func (b *Bucket) probeObject(ctx context.Context, target object) (exists bool, err error) {
 	ctx, progress := watchProgress(ctx)
 	defer progress.stop()
-	target := makeValueObject(hash)
 	_, err = b.client.StatObject(ctx, b.name, path.Join(b.prefix, target.name), minio.StatObjectOptions{})
 	if err != nil && minio.ToErrorResponse(err).Code != minio.NoSuchKey {
 		return false, b.reportReadFailure(protocol.CodeUnavailable, target, err)
@@ -114,7 +124,7 @@ func (b *Bucket) probeValue(ctx context.Context, hash protocol.Hash) (exists boo
 	return err == nil, nil
 }
 
-// List returns nothing, so the store deletes no value: archived entries refer to the superseded ones.
+// List returns nothing, so the store deletes no local value: archived entries refer to the superseded ones.
 func (v *Values) List() ([]protocol.Hash, error) { return nil, nil }
 
 // NeedsBucket reports whether Get would wait for the bucket.
@@ -164,18 +174,49 @@ func (v *Values) joinDownload(hash protocol.Hash) ([]byte, error) {
 	return result.([]byte), err
 }
 
+// downloadAnyCopy tries the archived object last, because a value is copied there before its write's object is deleted.
+func (v *Values) downloadAnyCopy(hash protocol.Hash) (value []byte, err error) {
+	writes, err := v.listWrites(hash)
+	if err != nil {
+		return nil, err
+	}
+	err = errMissing
+	tryObject := func(source *Bucket, target object) {
+		if previous := err; isLost(previous) {
+			if value, err = source.download(v.ctx, target); errors.Is(err, errMissing) {
+				err = previous
+			}
+		}
+	}
+	if len(writes) > 0 {
+		tryObject(v.bucket, makeWriteObject(writes[0]))
+	}
+	for _, source := range v.sources {
+		tryObject(source, makeValueObject(hash))
+	}
+	if v.Writes == nil || !isLost(err) {
+		return value, err
+	}
+	stored, listErr := v.bucket.listWriteObjects(v.ctx, hash)
+	if listErr != nil {
+		return nil, listErr
+	}
+	for _, write := range stored {
+		tryObject(v.bucket, makeWriteObject(write))
+	}
+	tryObject(v.bucket, makeArchivedValueObject(hash))
+	return value, err
+}
+
 func (v *Values) downloadToCache(hash protocol.Hash) ([]byte, error) {
 	target := makeValueObject(hash)
-	value, err := v.bucket.download(v.ctx, target)
-	for index := 1; index < len(v.sources) && errors.Is(err, errMissing); index++ {
-		value, err = v.sources[index].download(v.ctx, target)
-	}
+	value, err := v.downloadAnyCopy(hash)
 	if errors.Is(err, errWrongValue) {
 		v.corruptHashes.Store(hash, true)
 	} else if err == nil {
 		v.corruptHashes.Delete(hash)
 	}
-	if errors.Is(err, errMissing) || errors.Is(err, errWrongValue) {
+	if isLost(err) {
 		return nil, fmt.Errorf("%w: %w", ErrLostValue, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err))
 	} else if err != nil {
 		return nil, v.bucket.reportReadFailure(protocol.CodeUnavailable, target, err)
@@ -230,10 +271,25 @@ func (v *Values) moveValue(ctx context.Context, hash protocol.Hash) error {
 	if err := v.RunIfMovable(hash, func() error { isMovable = true; return nil }); !isMovable {
 		return err
 	}
-	if err := v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) }); errors.Is(err, fs.ErrNotExist) {
+	writes, err := v.listWrites(hash)
+	if v.Writes == nil {
+		err = v.bucket.ensureObject(ctx, makeValueObject(hash), func() ([]byte, error) { return v.GetLocal(hash) })
+	} else if err == nil {
+		err = v.uploadForWrites(ctx, hash, writes)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
 		return nil // The store has deleted it.
 	} else if err != nil {
 		return err
 	}
-	return v.RunIfMovable(hash, func() error { return v.Delete(hash) }) // The same value may have been written again meanwhile.
+	// The same value may have been written again meanwhile.
+	return v.RunIfMovable(hash, func() error {
+		latest, err := v.listWrites(hash)
+		if err != nil || !slices.EqualFunc(latest, writes, func(left, right values.Missing) bool {
+			return left.KeyHash == right.KeyHash && left.Version == right.Version
+		}) {
+			return err
+		}
+		return v.Delete(hash)
+	})
 }

@@ -171,8 +171,14 @@ func isBlobDamaged(blobs BlobStore, hash protocol.Hash) (bool, error) {
 	if !hasSharedStorage {
 		return true, nil
 	}
-	isShared, err := shared.IsShared(hash)
-	return err == nil && !isShared, err
+	if isShared, err := shared.IsShared(hash); isShared || err != nil {
+		return false, err
+	}
+	isDamaged, err := isLocalBlobDamaged(blobs, hash) // It may have arrived during the requests.
+	if errors.Is(err, fs.ErrNotExist) {
+		return true, nil
+	}
+	return isDamaged, err
 }
 
 // isLocalBlobDamaged reports whether the local file has other content than hash names. Without one, the error is fs.ErrNotExist.
