@@ -61,6 +61,7 @@ type Balancer struct {
 	// The next runLength calls go to the server at runIndex.
 	runIndex, runLength int
 	budget              dialBudget
+	edgeBusyPeriod      edgeBusyPeriod
 }
 
 // requestClass is what the requests of one kind share.
@@ -204,6 +205,7 @@ func (b *Balancer) finishCall(index int, startedAt, now time.Duration, err error
 	if isBusy(err) {
 		b.recordFirstContact(index)
 	}
+	b.recordEdgeBusyPeriod(index, now, err)
 	b.recordDialOutcome(index, now, err)
 	load.recordOutcome(now, index < b.options.EdgeCount, err)
 	switch {

@@ -18,9 +18,11 @@ const (
 	promptRefusalCount, refusalSweepTime = 2, 6 * time.Second
 	// With edges, each dial of a server that brings no answer doubles the time until the next, up to maxFallbackInterval.
 	maxFallbackInterval = 16 * time.Second
-	// With edges, only maxRefundCount dials in a row are refunded for getting no TCP connection. Each further one uses the budget for
-	// minRedialInterval longer than the previous, up to maxDialInterval, less a random half. That spreads the handshakes after an outage.
-	maxRefundCount, minRedialInterval = 4, 500 * time.Millisecond
+	// With edges, only maxRefundCount dials in a row are refunded for getting no TCP connection. The further ones use the budget for an
+	// interval that doubles from minRedialInterval to maxDialInterval, less a random half. That spreads the handshakes after an outage.
+	maxRefundCount, minRedialInterval = 4, time.Second
+	// The pools of the nodes that are down then start no dial of their own until redialMargin after that interval. It exceeds the waiting calls' ranks.
+	redialMargin = 500 * time.Millisecond
 	// For slowMemory after a replica has proved slow and not dead, a call dials another only after slowDialDelay of silence.
 	slowMemory, slowDialDelay = 30 * time.Second, 3 * time.Second
 	// budgetPollInterval is how often a waiting call looks for a refund, or for a connection that another call has opened.
@@ -68,6 +70,9 @@ func (b *Balancer) spendDial(index int, now time.Duration, isHedge bool) {
 		if d.refusalCount++; d.refusalCount >= promptRefusalCount {
 			interval = min(interval, refusalSweepTime/time.Duration(len(b.servers)))
 		}
+	}
+	if b.isEveryNodeDown() {
+		b.servers[index].SetDialBackoff(0)
 	}
 	d.node, d.interval, d.isSpeculative = b.servers[index], interval, isHedge && now-d.aliveAt > minHedgeMargin
 	d.spentUntil, d.pendingUntil, d.isUnresolved = now+applyJitter(interval, 8), now+applyJitter(maxPendingDialWait, 5), true
@@ -183,14 +188,21 @@ func (b *Balancer) refundDial(index int) {
 func (b *Balancer) refundUnreachableDial(index int, now time.Duration, wasUnreachable bool) {
 	d := &b.budget
 	switch d.unreachableCount++; {
-	case b.options.EdgeCount > 0 && d.unreachableCount > maxRefundCount:
-		interval := min(time.Duration(d.unreachableCount-maxRefundCount)*minRedialInterval, maxDialInterval)
-		d.spentUntil = now + applyJitter(interval, 2)
+	case b.isEveryNodeDown():
+		d.spentUntil = now + applyJitter(min(minRedialInterval<<min(d.unreachableCount-maxRefundCount-1, 8), maxDialInterval), 2)
+		for _, node := range b.servers { // First attempts and relayed calls do not ask the budget.
+			node.SetDialBackoff(d.spentUntil + redialMargin - now)
+		}
 	case wasUnreachable: // The clients must not reach the servers as often as the edges when all return from an outage.
 		d.node = nil
 	default:
 		b.refundDial(index)
 	}
+}
+
+// The caller of isEveryNodeDown holds the mutex.
+func (b *Balancer) isEveryNodeDown() bool {
+	return b.options.EdgeCount > 0 && b.budget.unreachableCount > maxRefundCount
 }
 
 // needsDial is false for an owner that stays connected to every server. The caller holds the mutex.
@@ -220,7 +232,7 @@ func (b *Balancer) admitFirstAttempt(request *Request, index int, now time.Durat
 			connectedIndex = other
 		}
 	}
-	if connectedIndex == index && b.options.EdgeCount > 0 && b.needsDial(index, now) && (b.isFallback(index) || b.budget.unreachableCount > maxRefundCount) {
+	if connectedIndex == index && b.needsDial(index, now) && (b.isFallback(index) || b.isEveryNodeDown()) {
 		// Each call would otherwise find another node that has no backoff yet.
 		return slices.Index(b.servers, SelectEdges(b.servers[:b.options.EdgeCount], request.Affinity.Seed)[0])
 	}

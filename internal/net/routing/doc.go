@@ -64,10 +64,11 @@
 //   - Live edge: After a retry time, no other edge is dialed for 3 s. No server is dialed for 5 s after that or after an answer during the
 //     call, unless the edge fails later. An edge names a retry time while the servers answer no edge. It returns 503 if only it has lost
 //     them, or if it reaches none and the edges have at most 512 clients for each server.
-//   - Every node down: Only four dials in a row are refunded for getting no TCP connection. Further ones are 0.5 s apart, and 0.5 s more each
-//     time up to 4 s, less a random half. The nodes take turns.
-//   - Busy edge: One that names nothing but retry times holds its client for a random 20 to 60 s, and from the servers for three times that.
-//     A client that no node has answered yet tries its second edge after 4 s, or a server if it has none.
+//   - Every node down: Only four dials in a row are refunded for getting no TCP connection. Further ones are 1 s apart, doubling up to
+//     4 s, less a random half. The nodes take turns, and no call dials one of them in between.
+//   - Busy edge: One that names nothing but retry times holds its client for a random 20 to 60 s. All edges together hold it from the
+//     servers for 45 to 60 s. A client that no node has answered yet tries its second edge after 4 s, or a server if it has none. It tries the
+//     servers after 6 s, until one of them names a retry time too. Neither applies once it has found every node down.
 //   - Fallback: Each dial of a server that brings no answer delays the next by a random 2 to 4 s, doubling up to 8 to 16 s. A client that
 //     only a server has answered tries its edges again after 30 s.
 //   - Opting out: A client with an endpoint_overrides entry for any server ignores edges.

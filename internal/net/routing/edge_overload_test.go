@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/transport"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -102,8 +101,13 @@ func TestNewClientKeepsOneConnectionWhileAllEdgesAreBusy(t *testing.T) {
 			replica.status.Store(statusBusy)
 		}
 		n.startReads(12, time.Second, func(time.Duration, error) {})
-		if connectionCount, _ := n.countTraffic(); connectionCount != 2 || n.servers[0].HasConnection() {
-			t.Errorf("the client made %d dials, and its first connection is open: %t; expected 2 and false", connectionCount, n.servers[0].HasConnection())
+		if connectionCount, _ := n.countTraffic(); connectionCount != 3 {
+			t.Errorf("the client made %d dials; expected 3, to its two edges and one server", connectionCount)
+		}
+		for index, node := range n.servers {
+			if node.HasConnection() != (index == 1) {
+				t.Errorf("node %d has a connection: %t; expected one to the second edge only", index, node.HasConnection())
+			}
 		}
 	})
 }
@@ -114,7 +118,36 @@ func TestFirstCallReachesAServerIfBothEdgesAreBusy(t *testing.T) {
 		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 2 // indexed like n.replicas
 		n.replicas[0].status.Store(statusBusy)
 		n.replicas[1].status.Store(statusBusy)
-		_, err := n.sendRequest(Request{})
-		testutil.ExpectFailure(n.t, err)
+		n.replicas[2].status.Store(statusKilled)
+		n.read(1)
+	})
+}
+
+func TestBusyEdgesTogetherHoldASessionForAMinute(t *testing.T) {
+	runBehindEdges(t, func(n *testNetwork) {
+		for _, edge := range n.replicas[:3] {
+			edge.status.Store(statusBusy)
+		}
+		for start, err := time.Now(), io.EOF; err != nil; time.Sleep(100 * time.Millisecond) {
+			if _, err = n.sendRequest(Request{}); time.Since(start) > 70*time.Second { // A new call and the dial budget add 4 s each.
+				n.t.Fatalf("no server has answered within 70 s: %v", err)
+			}
+		}
+	})
+}
+
+func TestClientThatStartsInAnOutageOfEveryNodeStaysWithABusyEdge(t *testing.T) {
+	runOnLink(t, 5, link{roundTrip: time.Millisecond, isPipelined: true}, func(n *testNetwork) {
+		n.servers, n.options.EdgeCount = OrderNodes(n.servers, 0), 2 // indexed like n.replicas
+		for _, replica := range n.replicas {
+			replica.status.Store(statusKilled)
+		}
+		n.startReads(1, 0, func(time.Duration, error) {})
+		time.Sleep(maxDialInterval + redialMargin)
+		for _, replica := range n.replicas {
+			replica.status.Store(statusBusy)
+		}
+		n.startReads(5, time.Second, func(time.Duration, error) {})
+		n.expectHandshakes(1)
 	})
 }

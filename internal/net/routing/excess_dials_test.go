@@ -105,7 +105,7 @@ func TestBusyEdgeCausesNoDialInAnOutageOfTwentySeconds(t *testing.T) {
 }
 
 func TestOutageOfEveryNodeCausesFewDials(t *testing.T) {
-	const edgeCount, nodeCount, maxDialCount, maxServerDialCount = 9, 14, 80, 22
+	const edgeCount, nodeCount, maxDialCount, maxServerDialCount = 9, 14, 36, 22
 	// Each case names the nodes that return, and bounds the time until a read succeeds.
 	for name, test := range map[string]struct {
 		begin, end  int

@@ -38,6 +38,15 @@ func (c *Client) IsDialing() bool {
 	return pool.dialCount > 0
 }
 
+// SetDialBackoff makes the HTTP calls of the next duration fail without a dial, if the latest dial has failed and no connection is open.
+func (c *Client) SetDialBackoff(duration time.Duration) {
+	if pool, isHTTP := c.pool.(*httpPool); isHTTP {
+		pool.mutex.Lock()
+		defer pool.mutex.Unlock()
+		pool.redialTime = time.Now().Add(duration)
+	}
+}
+
 // GetHandshakeAge returns for how long the only HTTP connection has waited for its TLS handshake, which shows that the host is up.
 func (c *Client) GetHandshakeAge() (age time.Duration, isWaiting bool) {
 	pool, isHTTP := c.pool.(*httpPool)

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { Scope } from "../src/concurrency/scope.js";
 import type { Transport } from "../src/index.js";
 import { ZERO_HASH } from "../src/protocol/bytes.js";
+import { isFulfilled } from "../src/protocol/check.js";
 import { connectTls } from "../src/routing/node-tls.js";
 import { createNodeTransport } from "../src/routing/node-transport.js";
 import { Nodes } from "../src/routing/nodes.js";
@@ -168,6 +169,47 @@ test("the first call of a client leaves a busy edge", (context) =>
       await createCaller(edgeCount, ({ url }) => sleep(10).then(() => (url.includes(":0/") ? BUSY_RESPONSE : { status: 200, body: [] })))();
   }));
 
+test("the first call of a client reaches a server if both edges are busy, and only one if that is busy too", (context) =>
+  runInVirtualTime(context, async () => {
+    const urls = new Set<string>();
+    const createBusyCaller = (busy: RegExp) =>
+      createCaller(2, ({ url }) => (urls.add(url), sleep(10).then(() => (busy.test(url) ? BUSY_RESPONSE : { status: 200, body: [] }))));
+    await createBusyCaller(/:[01]\//)();
+    urls.clear();
+    const callServer = createBusyCaller(/./);
+    await Promise.allSettled(Array.from({ length: 30 }, (_, index) => sleep(1000 * index).then(() => callServer())));
+    assert.equal(urls.size, 3);
+  }));
+
+test("busy edges together hold a session for a minute", (context) =>
+  runInVirtualTime(context, async () => {
+    let isBusy = false;
+    const callServer = createCaller(2, ({ url }) =>
+      sleep(10).then(() => (isBusy && /:[01]\//.test(url) ? BUSY_RESPONSE : { status: 200, body: [] })),
+    );
+    await callServer();
+    isBusy = true;
+    const startedAt = performance.now();
+    while (!(await isFulfilled(callServer()))) await sleep(100);
+    assert.ok(performance.now() - startedAt < 70_000, `a server answered after ${performance.now() - startedAt} ms`);
+  }));
+
+test("an overload sheds no read that serves a write", (context) =>
+  runInVirtualTime(context, async () => {
+    const busyEndsAt = performance.now() + 7000;
+    const nodes = new Nodes(() => sleep(10).then(() => (performance.now() < busyEndsAt ? BUSY_RESPONSE : { status: 200, body: [] })), {});
+    const provider = { edges: [], servers: [{ url: "mock:0", publicKey: ZERO_HASH }] };
+    const countFailures = async (servesWrite: boolean) => {
+      const request = { route: "/", request: new Uint8Array(), isWrite: false, servesWrite };
+      const read = () => new Scope().run((scope) => nodes.callServer(scope, provider, request), { timeoutMs: 10_000 });
+      const results = await Promise.allSettled(Array.from({ length: 20 }, (_, index) => sleep(250 * index).then(read)));
+      return results.filter(({ status }) => status === "rejected").length;
+    };
+    const [readCount, lookupCount] = await Promise.all([countFailures(false), countFailures(true)]);
+    assert.ok(readCount > 0, "no read was shed");
+    assert.equal(lookupCount, 0);
+  }));
+
 test("a retry time ends the dial of a hedge", (context) =>
   runInVirtualTime(context, async () => {
     const signals: AbortSignal[] = [];
@@ -212,7 +254,7 @@ test("an outage of every node causes few dials, and the client then finds any no
         return { status: 200, body: [] };
       });
       await Promise.allSettled(Array.from({ length: 30 }, (_, index) => sleep(2000 * index).then(() => callServer())));
-      assert.ok(dials.size <= 70, `${dials.size} dials in 70 s`);
+      assert.ok(dials.size <= 36, `${dials.size} dials in 70 s`);
       isDown = false;
       await callServer()
         .catch(() => callServer())

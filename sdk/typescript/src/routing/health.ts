@@ -4,10 +4,8 @@ const CONNECTION_LIFETIME_MS = 5000;
 export const MAX_OVERLOAD_WAIT_MS = 4000;
 /** An edge does so for a random time from this to three times as long. */
 const MIN_EDGE_BUSY_LIMIT_MS = 20_000;
-/** It defers the dial of a server for this many times as long. The servers cannot take the connections of the edges' clients. */
-const FALLBACK_BUSY_FACTOR = 3;
 /** A node's busy time restarts with its next answer, or after this long without a retry time. */
-const BUSY_MEMORY_MS = 60_000;
+export const BUSY_MEMORY_MS = 60_000;
 /** For how long an edge that shows life keeps its client from dialing a server. */
 const EDGE_SILENCE_MS = 5000;
 /** After a retry time or a late answer, a call dials another node only after this much silence. It covers the pause for a retry time. */
@@ -85,14 +83,14 @@ export class NodeHealth {
     return true;
   }
 
-  /** Returns until when this node's signs of life keep the call that began at `startedAt` from dialing another node. */
-  getDeferralEnd(isEdge: boolean, isDialOfServer: boolean, edgeCount: number, startedAt: number): number {
+  /** Returns until when this node's signs of life keep the call that began at `startedAt` from dialing another node. An edge's retry times defer a server until `busyEndsAt`. */
+  getDeferralEnd(isEdge: boolean, isDialOfServer: boolean, edgeCount: number, startedAt: number, busyEndsAt: number): number {
     const isFallback = isEdge && isDialOfServer;
     const silentAt = this.answeredAt + (isFallback ? EDGE_SILENCE_MS : SLOW_DIAL_DELAY_MS);
     if (this.#lastOutcome !== "busy") return isFallback && this.#lastOutcome === "answer" && this.answeredAt > startedAt ? silentAt : 0;
     // A process that ends after one call would never reach an edge's limit, so a new client tries one other node within its timeout.
     const hasLongLimit = isEdge && (!this.isFirstContact || (isFallback && edgeCount > 1));
-    const limitMs = hasLongLimit ? this.#edgeBusyLimitMs * (isFallback ? FALLBACK_BUSY_FACTOR : 1) : MAX_OVERLOAD_WAIT_MS;
-    return Math.min(silentAt, (this.#busySince ?? 0) + limitMs);
+    const limitMs = hasLongLimit ? this.#edgeBusyLimitMs : MAX_OVERLOAD_WAIT_MS;
+    return Math.min(silentAt, hasLongLimit && isFallback ? busyEndsAt : (this.#busySince ?? 0) + limitMs);
   }
 }

@@ -182,7 +182,13 @@ export class Nodes {
         .filter((node) => node !== target && isUsable(node))
         .map((node) => ({
           node,
-          endsAt: this.#getHealth(node).getDeferralEnd(provider.edges.includes(node), isServer, provider.edges.length, startedAt),
+          endsAt: this.#getHealth(node).getDeferralEnd(
+            provider.edges.includes(node),
+            isServer,
+            provider.edges.length,
+            startedAt,
+            this.#budget.busyEndsAt,
+          ),
         }))
         .sort((first, second) => second.endsAt - first.endsAt)[0];
     };
@@ -294,7 +300,7 @@ export class Nodes {
       };
       if (call.beforeAttempt) await call.beforeAttempt();
       const response = await (
-        !replicas || health.admitAttempt()
+        !replicas || replicas.budget.admitAttempt(health)
           ? this.callNode(scope, endpoint, call.route, call.request, recordProgress)
           : Promise.reject(new TallyrodError("unavailable", `${this.getUrl(endpoint, call.route)}: the latest connections have failed`))
       )
