@@ -193,7 +193,7 @@ func (s *statusChecker) performRequest(checkCtx context.Context, request *status
 	case status.SourceValidatorRelay:
 		relays, err = s.listValidators()
 	case status.SourceValidators:
-		return s.queryValidators(ctx)
+		return s.queryValidators(ctx, request.SkipsUnreachable)
 	}
 	if err != nil {
 		return err
@@ -222,7 +222,7 @@ func (s *statusChecker) listValidators() ([]*routing.Node, error) {
 }
 
 // queryValidators adopts the latest status that any validator proves, but fails if too few answer, because those could all show an old one.
-func (s *statusChecker) queryValidators(ctx context.Context) error {
+func (s *statusChecker) queryValidators(ctx context.Context, skipsUnreachable bool) error {
 	n := s.network
 	validators, err := s.listValidators()
 	if err != nil {
@@ -231,11 +231,14 @@ func (s *statusChecker) queryValidators(ctx context.Context) error {
 	var refusingValidators sync.Map
 	statuses, err := routing.Call[*protocol.LogStatus]{
 		Nodes: validators, NeededCount: n.genesis.GetValidatorQuorum(), RoundTrip: &n.roundTrip, Hold: protocol.MaxConfirmationHold,
+		IsSufficient: func(*protocol.LogStatus) bool { return false }, // The proofs of fewer than a quorum count too.
 		Attempt: func(ctx context.Context, validator *routing.Node) (*protocol.LogStatus, error) {
 			var proof protocol.LogStatusProof
 			if err := validator.CallWire(ctx, protocol.RouteLogStatus, nil, &proof); err != nil {
 				if protocol.HasCode(err, protocol.CodeOverloaded) {
 					refusingValidators.Store(validator, nil)
+				} else if skipsUnreachable && transport.IsUnreachable(err) {
+					err = routing.MarkFinal(err)
 				}
 				return nil, err
 			}

@@ -41,12 +41,13 @@ func (r *StatusResponse) Code(c *wire.Codec) {
 	wire.Optional(c, &r.Fresh)
 }
 
-// FreshStatus proves that Status was the final status of more than a third of the validators after a challenge was chosen.
+// FreshStatus proves that Status was the final status of its signers after a challenge was chosen. They are more than a third
+// of the validators, each with a recent final block, or else a quorum, whose answers on RouteLogStatus would have no age either.
 type FreshStatus struct {
 	// Path leads from the challenge to the signed root.
 	Path   BatchPath
 	Status LogStatus
-	// Signatures has exactly Genesis.GetValidatorWitnessCount entries, in ascending validator order.
+	// Signatures has exactly Genesis.GetValidatorWitnessCount or Genesis.GetValidatorQuorum entries, in ascending validator order.
 	Signatures []StatusSignature
 }
 
@@ -61,6 +62,7 @@ func (f *FreshStatus) Code(c *wire.Codec) {
 type StatusSignature struct {
 	ValidatorSignature
 	// LagSlots is the age of the validator's final block beyond the confirmation depth. The status lacks what became final in that time.
+	// GetMaxStatusLag stands for any greater or unknown age.
 	LagSlots uint64
 }
 
@@ -70,7 +72,7 @@ func (s *StatusSignature) Code(c *wire.Codec) {
 	c.Uint(&s.LagSlots)
 }
 
-// GetMaxStatusLag returns the exclusive bound of StatusSignature.LagSlots. It leaves a status a quarter of an epoch of validity.
+// GetMaxStatusLag returns the StatusSignature.LagSlots that counts only in a quorum. Any lower one leaves a status a quarter of an epoch of validity.
 func (p *LedgerParameters) GetMaxStatusLag() uint64 {
 	return min(p.ConfirmationDepth+p.EpochBlocks/2, p.EpochBlocks*3/4)
 }
@@ -80,8 +82,11 @@ func (s *LogStatus) FreshStatement(ledgerID, challengeRoot Hash, lagSlots uint64
 	return Statement("fresh-log-status", &ledgerID, &challengeRoot, s, Uint(lagSlots))
 }
 
-// GetLagSlots returns the largest LagSlots, which is at least that of an honest signer.
-func (f *FreshStatus) GetLagSlots() (lagSlots uint64) {
+// GetLagSlots returns the largest LagSlots, which is at least that of an honest signer. It is 0 if a quorum of g has signed.
+func (f *FreshStatus) GetLagSlots(g *Genesis) (lagSlots uint64) {
+	if len(f.Signatures) == g.GetValidatorQuorum() {
+		return 0
+	}
 	for _, signed := range f.Signatures {
 		lagSlots = max(lagSlots, signed.LagSlots)
 	}
@@ -90,16 +95,19 @@ func (f *FreshStatus) GetLagSlots() (lagSlots uint64) {
 
 // VerifyStatusSignature checks one signature on status for challengeRoot. cache may be nil.
 func (g *Genesis) VerifyStatusSignature(cache *SignatureCache, ledgerID, challengeRoot Hash, status *LogStatus, signed StatusSignature) error {
-	if maxLag := g.Ledger.GetMaxStatusLag(); signed.LagSlots >= maxLag {
-		return fmt.Errorf("validator %d lags by %d slots; expected fewer than %d", signed.Validator, signed.LagSlots, maxLag)
+	if maxLag := g.Ledger.GetMaxStatusLag(); signed.LagSlots > maxLag {
+		return fmt.Errorf("validator %d lags by %d slots; expected at most %d", signed.Validator, signed.LagSlots, maxLag)
 	}
 	return g.VerifyValidatorSignatures(cache, status.FreshStatement(ledgerID, challengeRoot, signed.LagSlots), []ValidatorSignature{signed.ValidatorSignature}, 1)
 }
 
 // Verify checks that f answers request on the ledger of genesis, whose ID is ledgerID. cache may be nil.
 func (f *FreshStatus) Verify(genesis *Genesis, ledgerID Hash, request StatusRequest, cache *SignatureCache) error {
-	if len(f.Signatures) != genesis.GetValidatorWitnessCount() {
-		return fmt.Errorf("relayed log status: %d validators have signed; expected %d", len(f.Signatures), genesis.GetValidatorWitnessCount())
+	if len(f.Signatures) != genesis.GetValidatorWitnessCount() && len(f.Signatures) != genesis.GetValidatorQuorum() {
+		return fmt.Errorf("relayed log status: %d validators have signed; expected %d or %d", len(f.Signatures), genesis.GetValidatorWitnessCount(), genesis.GetValidatorQuorum())
+	}
+	if lagSlots, maxLag := f.GetLagSlots(genesis), genesis.Ledger.GetMaxStatusLag(); lagSlots >= maxLag {
+		return fmt.Errorf("relayed log status: a validator lags by %d slots; expected fewer than %d, or a quorum of signers", lagSlots, maxLag)
 	}
 	challengeRoot := f.Path.ComputeRoot(request.Challenge)
 	for index, signed := range f.Signatures {

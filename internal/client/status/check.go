@@ -123,6 +123,8 @@ type Request struct {
 	// Body goes to protocol.RouteRelayStatus, unless Source is SourceValidators.
 	Body    protocol.StatusRequest
 	Timeout time.Duration
+	// SkipsUnreachable says that a validator whose dial has failed is not dialed again, because no response waits for the check.
+	SkipsUnreachable bool
 
 	number int
 	sentAt time.Time
@@ -140,7 +142,7 @@ func (r *Request) VerifyResponse(genesis *protocol.Genesis, ledgerID protocol.Ha
 	if err := response.Fresh.Verify(genesis, ledgerID, r.Body, cache); err != nil {
 		return nil, err
 	}
-	r.lagSlots = response.Fresh.GetLagSlots()
+	r.lagSlots = response.Fresh.GetLagSlots(genesis)
 	return &response.Fresh.Status, nil
 }
 
@@ -173,7 +175,7 @@ func (t *Tracker) sendRequest(now time.Time, source Source) {
 	if source == SourceValidators {
 		timeout = validatorTimeout + connectionRoundTrips*t.GetRoundTrip()
 	}
-	t.addRequest(now, Request{Check: check, Source: source, Member: check.askedMemberCount, Timeout: timeout, number: check.latestRequest})
+	t.addRequest(now, Request{Check: check, Source: source, Member: check.askedMemberCount, Timeout: timeout, SkipsUnreachable: check.isSearch(), number: check.latestRequest})
 }
 
 // addRequest gives request a nonce of its own. With that of the check's start, a late source would prove an old status.
@@ -185,6 +187,9 @@ func (t *Tracker) addRequest(now time.Time, request Request) {
 }
 
 func (c *Check) isInProviderTurn() bool { return !c.IsFinished && c.latestSource == SourceProvider }
+
+// isSearch reports whether the check only searches for replaced nodes, because no response has needed it.
+func (c *Check) isSearch() bool { return !c.isUrgent && !c.countsIfFailed }
 
 // ChangeProvider repeats the request of an awaited check once, because the client has moved to another edge or server. That gets no more time.
 func (t *Tracker) ChangeProvider(now time.Time) {
@@ -275,21 +280,36 @@ func (t *Tracker) askNextSource(now time.Time) {
 		if check.hedgeStart, check.hedgeAge = now, check.memberDelay; t.isDeferrable(now, check) {
 			check.hedgeAge = max(check.hedgeAge, t.Validity.expiryAge-GetAge(now, t.Validity.checkedAt))
 		}
+		// After an outage of all nodes, the members are slow or get no signatures. A quorum for each session would then keep the validators from starting.
+		if turn := t.Ledger.EpochDuration() / overloadTurnDivisor; check.isSearch() && (t.GetMemberLoad() == MembersOverloaded || check.notSignedCount > 1) {
+			check.hedgeAge = max(check.hedgeAge, check.addJitter(turn, turn))
+		}
 	}
 }
 
 // isDeferrable reports whether check only searches for replaced nodes, while the status is valid. In an outage of
 // all nodes every session has such a check, so it reaches one validator at a random time, and a quorum only at the expiry.
 func (t *Tracker) isDeferrable(now time.Time, check *Check) bool {
-	return !check.isUrgent && !check.countsIfFailed && !t.Validity.IsExpired(now)
+	return check.isSearch() && !t.Validity.IsExpired(now)
 }
 
-// endDeferral gives the running turn its usual duration, because a response needs the check.
+// endDeferral gives the running turn of a search its usual duration, because a response needs the check.
+// That response shows that the provider has returned, so it is asked again before any further node is dialed.
 func (t *Tracker) endDeferral(now time.Time, check *Check) {
-	if !check.isUrgent && !check.countsIfFailed && !check.IsFinished && !check.isInProviderTurn() {
-		check.hedgeAge = min(check.hedgeAge, check.memberDelay)
-		t.scheduleTick(now)
+	if !check.isSearch() || !check.isAwaited || check.IsFinished {
+		return
 	}
+	if check.isInProviderTurn() && len(check.retries) == 0 { // It has the request.
+		return
+	}
+	check.retries = slices.DeleteFunc(check.retries, func(next retry) bool { return next.Source == SourceProvider })
+	t.addRequest(now, Request{Check: check, Source: SourceProvider, Timeout: relayTimeout, retryDelay: minRetryDelay})
+	providerEndAge := GetAge(now, check.hedgeStart) + urgentHedgeDelay
+	if !check.isInProviderTurn() {
+		check.hedgeAge = min(check.hedgeAge, check.memberDelay)
+	}
+	check.hedgeAge = max(check.hedgeAge, providerEndAge)
+	t.scheduleTick(now)
 }
 
 // Tick repeats the requests of busy relays, and asks the next source once the turn of the previous one has ended.
@@ -353,7 +373,7 @@ func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keep
 		return true
 	}
 	// One such answer may come from a relay that is short of CPU.
-	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 && !t.isDeferrable(now, check) {
+	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 && !check.isSearch() {
 		t.outageReportedAt = now
 		return false
 	}

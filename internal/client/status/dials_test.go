@@ -178,3 +178,41 @@ func TestWaitingResponseReachesAValidatorWhileTheStatusIsValid(t *testing.T) {
 		h.expect("a validator is asked within 4 s", len(times[SourceValidatorRelay]) == 1)
 	}
 }
+
+// After an outage of all nodes, every session has such a search.
+func TestSearchAsksNoQuorumWhileTheAuditorsRecover(t *testing.T) {
+	for err, load := range map[error]MemberLoad{nil: MembersOverloaded, ErrNotSigned: MembersNormal} {
+		h := newHarness(t)
+		h.IsMemberConnected = func() bool { return false }
+		h.GetMemberLoad = func() MemberLoad { return map[bool]MemberLoad{true: load}[h.latest.askedMemberCount > 0] }
+		times := h.runOutage(13*time.Second, h.StartAfterFailure, func(Source) error { return err })
+		h.expect("no quorum", len(times[SourceValidators]) == 0)
+		h.expect("one validator within the first call", times[SourceValidatorRelay][0] <= 6*time.Second)
+		times = h.runOutage(epochDuration/3, h.StartAfterFailure, func(Source) error { return err })
+		h.expect("a quorum within half an epoch", len(times[SourceValidators]) == 1)
+	}
+}
+
+func TestResponseSendsARunningSearchBackToTheProvider(t *testing.T) {
+	h := newHarness(t)
+	h.runOutage(time.Second, h.StartAfterFailure, func(source Source) error { return map[Source]error{SourceProvider: ErrUnreachable}[source] })
+	h.now = h.now.Add(time.Second) // The aggregator's turn has ended.
+	check := h.Renew(h.now)
+	request := h.expectRequest(SourceProvider, 0)
+	h.advance(urgentHedgeDelay - 1)
+	h.expectNoRequest()
+	h.FinishRequest(h.now, request, nil)
+	h.expect("the provider proves the status", check.IsFinished && check.Err == nil)
+}
+
+func TestOnlyACheckThatAResponseNeedsRedialsAValidator(t *testing.T) {
+	for _, isSearch := range []bool{true, false} {
+		h := newHarness(t)
+		map[bool]func(time.Time) *Check{true: h.StartAfterFailure, false: h.Renew}[isSearch](h.now)
+		request := h.expectRequest(SourceProvider, 0)
+		for ; request.Source != SourceValidators; request = h.TakeEffects().Requests[0] {
+			h.FinishRequest(h.now, request, ErrUnreachable)
+		}
+		h.expect("SkipsUnreachable in a search only", request.SkipsUnreachable == isSearch)
+	}
+}

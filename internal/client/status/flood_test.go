@@ -1,28 +1,42 @@
 package status
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/ledger/api"
+	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// While finality stalls, no relay gets a signed status. Anonymous calls can then make the validators refuse the check for which a read waits.
+// While finality stalls, every validator signs with the maximum lag. A relay is exempt from the limit that anonymous calls can exhaust.
 func TestFloodOfTheValidatorsFailsNoReadWhileFinalityStalls(t *testing.T) {
-	renewStatus := func(proofCount, refusalCount int) error {
-		h, genesis := newHarness(t), &protocol.Genesis{Validators: make([]protocol.Endpoint, 7)}
-		check := h.Renew(h.now)
-		h.FinishRequest(h.now, h.expectRequest(SourceProvider, 0), ErrNotSigned)
-		h.FinishRequest(h.now, h.expectRequest(SourceAggregator, 0), ErrNotSigned)
-		h.FinishRequest(h.now, h.expectRequest(SourceValidators, 0), CheckProofCount(genesis, proofCount, refusalCount, errRefused))
-		if !check.IsFinished {
-			t.Fatal("the check has not finished")
-		}
-		if h.Validity.IsExpired(h.now) {
-			return check.Err
-		}
-		return nil
+	h, genesis := newHarness(t), protocoltest.NewGenesis(1)
+	check := h.Renew(h.now)
+	request := h.expectRequest(SourceProvider, 0)
+	collector := api.StatusCollector{Genesis: genesis, LedgerID: genesis.ID(), Request: request.Body}
+	answer := api.SignedStatus{Status: protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}, LagSlots: genesis.Ledger.GetMaxStatusLag()}
+	var response protocol.StatusResponse
+	for validator := range genesis.GetValidatorQuorum() {
+		h.expect("no result without a quorum", response.Fresh == nil)
+		answer.Signature = protocoltest.NewKey(fmt.Sprint("validator", validator)).Sign(answer.Status.FreshStatement(genesis.ID(), request.Body.Challenge, answer.LagSlots))
+		var err error
+		response.Fresh, err = collector.AddAnswer(validator, &answer)
+		testutil.RequireNoError(t, err)
 	}
-	testutil.RequireNoError(t, renewStatus(0, 0))
-	testutil.ExpectFailure(t, renewStatus(4, 3))
+	_, err := request.VerifyResponse(genesis, genesis.ID(), &response, nil)
+	h.FinishRequest(h.now, request, err)
+	h.expect("a status for an epoch", check.IsFinished && check.Err == nil && !h.Validity.IsExpired(h.now.Add(epochDuration-1)))
+	h.expectNoRequest()
+
+	signatures := response.Fresh.Signatures
+	for count := range signatures {
+		response.Fresh.Signatures = slices.Concat(signatures[:count], signatures[:len(signatures)-count])
+		_, repeatedErr := request.VerifyResponse(genesis, genesis.ID(), &response, nil)
+		response.Fresh.Signatures = signatures[:count]
+		_, err := request.VerifyResponse(genesis, genesis.ID(), &response, nil)
+		h.expect("an error for too few or repeated signers", err != nil && (count == 0 || repeatedErr != nil))
+	}
 }

@@ -116,8 +116,8 @@ func (t *Tracker) Renew(now time.Time) *Check {
 		return nil
 	}
 	check := t.findOrStartCheck(now)
-	t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
 	t.endDeferral(now, check)
+	t.awaitCheck(now, check, check.addJitter(validHedgeDelay, validHedgeJitter))
 	t.hastenProviderRetry(now, check)
 	if check.countsIfFailed = true; check.IsFinished {
 		t.updateValidity(now, check)

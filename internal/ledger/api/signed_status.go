@@ -42,8 +42,8 @@ type StatusCollector struct {
 	signaturesByStatus map[string][]protocol.StatusSignature
 }
 
-// AddAnswer takes an answer of the validator at index validator. It returns a
-// result once more than a third of the validators have signed the same status, and nil before.
+// AddAnswer takes an answer of the validator at index validator. It returns a result once more than
+// a third of the validators have signed the same status with a recent final block, or a quorum has signed it, and nil before.
 func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*protocol.FreshStatus, error) {
 	signed, status := answer.GetSignature(validator), string(wire.Encode(&answer.Status))
 	if err := c.Genesis.VerifyStatusSignature(c.Cache, c.LedgerID, c.Request.Challenge, &answer.Status, signed); err != nil {
@@ -58,7 +58,10 @@ func (c *StatusCollector) AddAnswer(validator int, answer *SignedStatus) (*proto
 	}
 	signatures = append(signatures, signed)
 	c.signaturesByStatus[status] = signatures
-	if len(signatures) != c.Genesis.GetValidatorWitnessCount() {
+	recent := slices.DeleteFunc(slices.Clone(signatures), func(known protocol.StatusSignature) bool { return known.LagSlots >= c.Genesis.Ledger.GetMaxStatusLag() })
+	if len(recent) == c.Genesis.GetValidatorWitnessCount() {
+		signatures = recent
+	} else if len(recent) > c.Genesis.GetValidatorWitnessCount() || len(signatures) != c.Genesis.GetValidatorQuorum() {
 		return nil, nil
 	}
 	sorted := slices.SortedFunc(slices.Values(signatures), func(first, second protocol.StatusSignature) int {

@@ -19,20 +19,27 @@ type StatusSigner struct {
 
 // GetStatusSigner returns the signer of the status after the final block.
 func (c *Core) GetStatusSigner() StatusSigner {
-	slot, isSlotKnown := c.getLatestSlot()
-	if c.err != nil || c.recovery.isActive || !isSlotKnown {
+	if c.err != nil || c.recovery.isActive {
 		return StatusSigner{}
 	}
+	slot, isSlotKnown := c.getLatestSlot()
 	maxLagSlots := c.genesis.Ledger.GetMaxStatusLag()
+	if !isSlotKnown {
+		return StatusSigner{key: c.config.Key, ledgerID: c.ledgerID, status: c.logStatus.status, maxLagSlots: maxLagSlots}
+	}
 	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+c.genesis.Ledger.ConfirmationDepth+maxLagSlots, slot)
 	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots, c.clock.slot}
 }
 
 // SignStatus answers api.RouteSignStatus while the validator's clock shows clockSlot.
 func (s *StatusSigner) SignStatus(clockSlot uint64, request protocol.StatusRequest) (*api.SignedStatus, error) {
-	if s.status == nil || clockSlot < s.clockSlot || clockSlot >= s.expirySlot {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "this validator is catching up, or has no recent final block")
+	if s.status == nil {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "this validator is catching up")
 	}
-	lagSlots := subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)
+	// A refusal would send every session to a quorum of validators while finality stalls, as it does after an outage.
+	lagSlots := s.maxLagSlots
+	if s.clockSlot <= clockSlot && clockSlot < s.expirySlot {
+		lagSlots = subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)
+	}
 	return &api.SignedStatus{Status: *s.status, LagSlots: lagSlots, Signature: s.key.Sign(s.status.FreshStatement(s.ledgerID, request.Challenge, lagSlots))}, nil
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-func TestOnlyAValidatorWithARecentFinalBlockSignsItsStatus(t *testing.T) {
+func TestOnlyAValidatorWithARecentFinalBlockSignsALowLag(t *testing.T) {
 	c := newRunningCluster(t)
 	m, request := c.members[0], protocol.NewStatusRequest(protocol.Hash{1})
 	signer := m.core.GetStatusSigner()
@@ -17,8 +17,11 @@ func TestOnlyAValidatorWithARecentFinalBlockSignsItsStatus(t *testing.T) {
 	if err != nil || !c.genesis.Validators[0].PublicKey.Verify(signed.Status.FreshStatement(c.genesis.ID(), request.Challenge, expirySlot-1-dueSlot), signed.Signature) {
 		t.Fatalf("before slot %d, the answer is %+v, with error %v", expirySlot, signed, err)
 	}
-	if _, err := signer.SignStatus(expirySlot, request); !protocol.HasCode(err, protocol.CodeUnavailable) {
-		t.Errorf("in slot %d, the error is %v; expected a refusal", expirySlot, err)
+	for _, slot := range []uint64{expirySlot, expirySlot + slotsPerHour} {
+		signed, err := signer.SignStatus(slot, request)
+		if err != nil || !c.genesis.Validators[0].PublicKey.Verify(signed.Status.FreshStatement(c.genesis.ID(), request.Challenge, expirySlot-dueSlot), signed.Signature) {
+			t.Errorf("in slot %d, the answer is %+v, with error %v; expected the maximum lag", slot, signed, err)
+		}
 	}
 	c.start(m)
 	if _, err := new(m.core.GetStatusSigner()).SignStatus(c.getSlot(), request); err == nil {
@@ -30,14 +33,15 @@ func TestClockThatWasSetBackDoesNotReduceTheLag(t *testing.T) {
 	c := newRunningCluster(t)
 	core := c.members[0].core
 	core.StartSlot(c.getSlot() + 2*c.genesis.Ledger.EpochBlocks)
-	if signed, err := new(core.GetStatusSigner()).SignStatus(c.getSlot(), protocol.StatusRequest{}); err == nil {
-		t.Errorf("LagSlots is %d for a final block that is 2 epochs old; expected a refusal", signed.LagSlots)
+	if signed, err := new(core.GetStatusSigner()).SignStatus(c.getSlot(), protocol.StatusRequest{}); err == nil && signed.LagSlots != c.genesis.Ledger.GetMaxStatusLag() {
+		t.Errorf("LagSlots is %d for a final block that is 2 epochs old; expected the maximum", signed.LagSlots)
 	}
 }
 
+// isSigningStatus reports whether the signature of m counts without a quorum.
 func (c *cluster) isSigningStatus(m *member) bool {
-	_, err := new(m.core.GetStatusSigner()).SignStatus(c.readClock(m), protocol.StatusRequest{})
-	return err == nil
+	signed, err := new(m.core.GetStatusSigner()).SignStatus(c.readClock(m), protocol.StatusRequest{})
+	return err == nil && signed.LagSlots < c.genesis.Ledger.GetMaxStatusLag()
 }
 
 func TestPauseDuringALeadCountsTowardTheLag(t *testing.T) {

@@ -17,7 +17,7 @@ func getPriority(route string) admission.Priority {
 	case protocol.RouteReport, protocol.RouteRelayViolation, protocol.RouteView, protocol.RouteReceipts, protocol.RouteForce:
 		return admission.PriorityUrgent
 	// A refusal of one of these delays a revocation, wastes an answered read, or sends its client to the aggregators or validators.
-	case protocol.RouteWrite, protocol.RouteConfirmedWrite, protocol.RouteConfirmation, protocol.RouteLogStatus,
+	case protocol.RouteWrite, protocol.RouteConfirmedWrite, protocol.RouteConfirmation, protocol.RouteLogStatus, protocol.RouteRelayStatus,
 		protocol.RouteRelayAttest, protocol.RouteRelayBoundary, protocol.RouteAttest, protocol.RouteBoundary, protocol.RouteSubmit:
 		return admission.PriorityHigh
 	case protocol.RouteMemberRead:

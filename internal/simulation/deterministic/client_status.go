@@ -86,7 +86,7 @@ func (d *statusDriver) performRequest(request *status.Request, finish func(error
 		target := drawElement(w.random, w.validators...)
 		relay, isFaulty = target.process, target.isFaulty
 	}
-	sentSlot, isFinished := w.getSlot(), false
+	sentSlot, sentStatuses, isFinished := w.getSlot(), w.listHonestStatuses(), false
 	end := func(response *protocol.StatusResponse) {
 		if isFinished {
 			return
@@ -97,7 +97,11 @@ func (d *statusDriver) performRequest(request *status.Request, finish func(error
 		}
 		proven, err := request.VerifyResponse(w.genesis, w.ledgerID, response, signatureCache)
 		if err == nil {
-			w.checkRelayedStatus(c, proven, sentSlot, response.Fresh.GetLagSlots())
+			if len(response.Fresh.Signatures) >= w.genesis.GetValidatorQuorum() {
+				w.checkQuorumStatus(c, proven, sentStatuses)
+			} else {
+				w.checkRelayedStatus(c, proven, sentSlot, response.Fresh.GetLagSlots(w.genesis))
+			}
 			c.adoptStatus(proven, true)
 		}
 		finish(err)
@@ -132,6 +136,25 @@ func (c *client) adoptStatus(proven *protocol.LogStatus, isChecked bool) {
 	}
 	c.hasSeenLogEnd = c.hasSeenLogEnd || proven.Convicted || proven.Retired
 	c.mergeStatus(session.NewLogFacts(proven, isChecked), proven.Configurations)
+}
+
+// listHonestStatuses returns the final status of each honest validator that runs and has one.
+func (w *world) listHonestStatuses() (statuses []*protocol.LogStatus) {
+	for _, v := range w.validators {
+		if v.isRunning && !v.isFaulty && v.core.GetLogStatusProof() != nil {
+			statuses = append(statuses, &v.core.GetLogStatusProof().Status)
+		}
+	}
+	return statuses
+}
+
+// checkQuorumStatus checks that accepted is no older than the answers of some quorum were when the request was sent.
+func (w *world) checkQuorumStatus(c *client, accepted *protocol.LogStatus, sentStatuses []*protocol.LogStatus) {
+	w.countEvent("relayed status of a quorum")
+	laterCount := len(slices.DeleteFunc(sentStatuses, func(sent *protocol.LogStatus) bool { return sent.Compare(accepted) <= 0 }))
+	if 3*laterCount >= w.plan.validatorCount {
+		w.failf(Suspension, "%s accepts a relayed status that is older than those of %d honest validators", c.name, laterCount)
+	}
 }
 
 // checkRelayedStatus checks that accepted has every verdict, conviction and retirement of the blocks that were final lagSlots before sentSlot.

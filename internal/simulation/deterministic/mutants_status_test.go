@@ -6,8 +6,7 @@ var statusMutants = map[string]mutant{
 		{"protocol/relayed_status.go", "len(f.Signatures) != genesis.GetValidatorWitnessCount()", "len(f.Signatures) == 0"},
 	}},
 	"partitioned_validator_signs_its_status": {Suspension, []patch{
-		{"internal/ledger/consensus/status_signer.go", " || clockSlot >= s.expirySlot", ""},
-		{"internal/ledger/consensus/status_signer.go", "s.expirySlot-clockSlot", "max(subtractSaturating(s.expirySlot, clockSlot), 1)"},
+		{"internal/ledger/consensus/status_signer.go", "lagSlots := s.maxLagSlots", "lagSlots := s.maxLagSlots - 1"},
 	}},
 	"status_hides_its_lag":         {Suspension, []patch{{"internal/ledger/consensus/status_signer.go", "subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)", "uint64(0)"}}},
 	"status_skips_the_aggregators": {Rule, []patch{{"internal/client/status/check.go", "check.askedMemberCount < t.GetMemberCount()", "false"}}},

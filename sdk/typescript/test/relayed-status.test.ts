@@ -1,15 +1,19 @@
 // The relayed status: the checker's decisions in virtual time, and a provider that cheats with it against a devnet.
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { getPublicKeyAsync, signAsync } from "@noble/ed25519";
+import { bytesToHex } from "@noble/hashes/utils.js";
 import { type MemberLoad, MemberMonitor } from "../src/client/member-load.js";
 import { NOT_SIGNED, StatusChecker } from "../src/client/status-checker.js";
 import { Scope } from "../src/concurrency/scope.js";
 import { TallyrodError } from "../src/errors.js";
 import { MemoryStore, type TransportRequest } from "../src/index.js";
+import { ZERO_HASH } from "../src/protocol/bytes.js";
 import { getElement } from "../src/protocol/check.js";
-import { decode, encode, type Infer } from "../src/protocol/codec.js";
+import { decode, encode, type Infer, uint } from "../src/protocol/codec.js";
 import { getWitnessCount } from "../src/protocol/genesis.js";
-import { LogStatusProof, StatusResponse } from "../src/protocol/status.js";
+import { buildStatement, hashHex, Prefix } from "../src/protocol/hash.js";
+import { LogStatus, LogStatusProof, StatusResponse, verifyFreshStatus } from "../src/protocol/status.js";
 import { StatusError } from "../src/routing/status-error.js";
 import { failRequest, type Forward, interceptRequests, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
@@ -25,7 +29,7 @@ function createChecker(
   answer: (name: string, scope: Scope) => Promise<void>,
   lagMs = 0,
   isMemberConnected = true,
-  load: MemberLoad = "normal",
+  load: MemberLoad | (() => MemberLoad) = "normal",
 ) {
   const [requests, startedAt, scope] = [[] as string[], Date.now(), new Scope()];
   const ask = (name: string, parent: Scope) => (requests.push(`${name} ${Date.now() - startedAt}`), answer(name, parent));
@@ -38,7 +42,7 @@ function createChecker(
     getProvider: () => ({ ...provider, publicKey: "" }),
     listAggregators: () => ["first", "second"].map((url) => ({ url, publicKey: "" })),
     isMemberConnected: () => isMemberConnected,
-    getMemberLoad: () => load,
+    getMemberLoad: typeof load === "string" ? () => load : load,
     getValidator: () => ({ url: "validator", publicKey: "" }),
     queryRelay: (parent, { url }, nonce) => (nonces.add(nonce), ask(url, parent).then(() => lagMs)),
     queryValidators: (parent) => ask("validators", parent),
@@ -133,6 +137,47 @@ test("a new session reaches a validator within its first call, and an outage of 
     await assert.rejects(checker.check(false));
     assert.deepEqual(requests, ["provider 15000"]);
   }));
+
+test("a search asks no quorum while its requests show an overload, and a response sends it back to the provider", (context) =>
+  runInVirtualTime(context, async () => {
+    const startedAt = Date.now();
+    const getAgeMs = () => Date.now() - startedAt;
+    const { checker, requests, scope } = createChecker(
+      (name, parent) => (name === "provider" && getAgeMs() >= 13_000 ? parent.sleep(10) : parent.sleep(EPOCH_MS)),
+      0,
+      false,
+      () => (getAgeMs() > 4000 ? "overloaded" : "normal"),
+    );
+    const search = checker.check(false);
+    await sleep(13_000);
+    await checker.waitUntilRecent(scope);
+    assert.equal(getAgeMs(), 13_010);
+    assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3000", "second 4500", "validator 6000"]);
+    await search;
+  }));
+
+test("a status with the maximum lag needs a quorum of signers", async () => {
+  const seeds = Array.from({ length: 7 }, (_, index) => new Uint8Array(32).fill(index + 1));
+  const validators = await Promise.all(seeds.map(async (seed) => ({ url: "", publicKey: bytesToHex(await getPublicKeyAsync(seed)) })));
+  const [genesis, nonce, lagSlots] = [{ ...devnet.genesis, validators }, ZERO_HASH, devnet.genesis.ledger.epochBlocks];
+  const status = {
+    configurations: [genesis.log],
+    decidedEpochs: 0,
+    unverified: false,
+    retired: false,
+    convicted: false,
+    convictionIndex: 0,
+  };
+  const challenge = hashHex(Prefix.batchLeaf, nonce);
+  const statement = buildStatement("fresh-log-status", genesis.id, challenge, encode(LogStatus, status), encode(uint, lagSlots));
+  const signatures = await Promise.all(
+    seeds.map(async (seed, validator) => ({ validator, signature: bytesToHex(await signAsync(statement, seed)), lagSlots })),
+  );
+  const path = { directions: 0, siblings: [] };
+  const verifyFirst = (count: number) => verifyFreshStatus(genesis, nonce, { path, status, signatures: signatures.slice(0, count) });
+  assert.equal(await verifyFirst(5), 0);
+  for (const count of [3, 4]) await assert.rejects(verifyFirst(count), /lags by/);
+});
 
 test("a provider's stall of under 3 s sends no check after a failure to other nodes", (context) =>
   runInVirtualTime(context, async () => {

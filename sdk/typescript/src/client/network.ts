@@ -137,7 +137,7 @@ export class Network {
       isMemberConnected: () => this.isMemberConnected,
       getValidator: () => getElement(nodes.orderEndpoints(genesis.validators), 0),
       queryRelay: (parent, relay, nonce) => this.#fetchFreshStatus(parent, relay, nonce),
-      queryValidators: (parent, timeoutMs) => this.#fetchStatusProofs(parent, timeoutMs),
+      queryValidators: (parent, timeoutMs, isSearch) => this.#fetchStatusProofs(parent, timeoutMs, isSearch),
     });
     this.checkStatus = () => this.#statusChecker.check(true);
     this.checkStatusAfterFailure = shareCall(() => isFulfilled(this.#statusChecker.check(false)), this.epochMs * FAILURE_CHECK_FRACTION);
@@ -393,9 +393,9 @@ export class Network {
    * Adopts each proven status at once. A proof has no age, so fewer than a quorum may be those of the faulty
    * validators and a partitioned one. More than a third suffice only if no other validator is overloaded.
    */
-  async #fetchStatusProofs(scope: Scope, timeoutMs: number): Promise<void> {
+  async #fetchStatusProofs(scope: Scope, timeoutMs: number, isSearch: boolean): Promise<void> {
     let mismatch: Error | undefined;
-    const [sequences, refusingUrls] = [[] as number[], new Set<string>()];
+    const [sequences, refusingUrls, unreachableUrls] = [[] as number[], new Set<string>(), new Set<string>()];
     const parse = async (response: Uint8Array, { url }: Endpoint) => {
       refusingUrls.delete(url);
       try {
@@ -409,7 +409,8 @@ export class Network {
     };
     const isFinal = (error: unknown, { url }: Endpoint) => {
       if (getHttpStatus(error) === OVERLOADED_STATUS) refusingUrls.add(url);
-      return !hasCode(error, "unavailable");
+      if (isSearch && getHttpStatus(error) === 0) unreachableUrls.add(url);
+      return !hasCode(error, "unavailable") || unreachableUrls.size === this.genesis.validators.length;
     };
     const call = { route: "/v1/log-status", parse, isFinal, neededCount: getValidatorQuorum(this.genesis) };
     await this.callValidators(scope, call, timeoutMs).catch((error: unknown) => {

@@ -72,7 +72,8 @@ export interface StatusSources {
   getValidator: () => Endpoint;
   /** Returns the lag of the status in milliseconds. */
   queryRelay: (scope: Scope, relay: Endpoint, nonce: Hex) => Promise<number>;
-  queryValidators: (scope: Scope, timeoutMs: number) => Promise<void>;
+  /** With `isSearch`, no response waits for it, so it ends once no validator has been reachable. */
+  queryValidators: (scope: Scope, timeoutMs: number, isSearch: boolean) => Promise<void>;
 }
 
 /** One search for the log's final status. */
@@ -90,6 +91,8 @@ class Check {
   isDeferred = false;
   /** Is called when a response needs the check. */
   onNeeded: (() => void) | undefined;
+  /** Sends the provider one further request, unless its turn runs and it has the first. */
+  repeatProviderRequest: (() => void) | undefined;
   /** The check searches for replaced nodes without a valid status. */
   hasShortTurns = false;
   /** Is called when a caller no longer waits for the provider alone. */
@@ -104,6 +107,8 @@ class Check {
   }
 
   markNeeded(): this {
+    // The response shows that the provider has returned, so a search asks it again before any further node is dialed.
+    if (this.isAwaited && !this.isNeeded && !this.isFinished) this.repeatProviderRequest?.();
     this.onNeeded?.();
     this.isNeeded = true;
     return this;
@@ -193,7 +198,7 @@ export class StatusChecker {
   async #runCheck(scope: Scope, check: Check): Promise<void> {
     const { sources } = this;
     const { epochMs } = sources;
-    let [validityMs, notSignedCount] = [epochMs, 0];
+    let [validityMs, notSignedCount, hasProviderFailed] = [epochMs, 0, false];
     let markProven: (isProven: true) => void;
     let endTurn: (isProven: false) => void;
     const proven = new Promise<true>((resolve) => (markProven = resolve));
@@ -220,7 +225,7 @@ export class StatusChecker {
       const mayReturn = hasCode(error, "unavailable") && (isProvider ? !check.isUrgent && !this.isExpired : isOverloaded());
       if (error !== NOT_SIGNED) return mayReturn || error === RELAY_TIMEOUT || isRelayBusy(error);
       // One such answer may come from a relay that is short of CPU.
-      if (++notSignedCount === 1 || isProvider || isDeferrable()) return true;
+      if (++notSignedCount === 1 || isProvider || !check.isNeeded) return true;
       this.#outageReportedAt = Date.now();
       return false;
     };
@@ -231,6 +236,7 @@ export class StatusChecker {
       requests.push(first);
       const repeatAfterFailure = (request: Promise<void>, delayMs: number): Promise<void> =>
         request.catch(async (error: unknown) => {
+          hasProviderFailed ||= !relay;
           const isRepeated = check.isAwaited && mayAnswerLater(error, !relay);
           const keepsTurn = isRepeated
             ? relay || !(sources.isMemberConnected() || isOverloaded())
@@ -255,6 +261,9 @@ export class StatusChecker {
 
     const provider = sources.getProvider();
     check.endProviderTurn = () => endTurn(false);
+    check.repeatProviderRequest = () => {
+      if (hasProviderFailed || !check.endProviderTurn) runDetached(sendRequest(sources.getProvider()));
+    };
     check.followProvider = () => {
       if (requests.length === 1 && sources.getProvider().url !== provider.url) askRelay();
     };
@@ -286,11 +295,16 @@ export class StatusChecker {
           : !laterCount && isDeferrable()
             ? remainingMs
             : 0;
-      isProven = await runTurn(relay, laterCount <= 1, turnMs, spareMs);
+      // After an outage of all nodes, the members are slow or get no signatures. A quorum for each session would then keep the validators from starting.
+      const overloadMs =
+        !laterCount && !check.isNeeded && (isOverloaded() || notSignedCount > 1)
+          ? (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs - turnMs
+          : 0;
+      isProven = await runTurn(relay, laterCount <= 1, turnMs, Math.max(spareMs, overloadMs));
     }
     if (!isProven) {
       check.resultAt = Date.now();
-      const proof = sources.queryValidators(scope, sources.extendTimeout(VALIDATOR_TIMEOUT_MS));
+      const proof = sources.queryValidators(scope, sources.extendTimeout(VALIDATOR_TIMEOUT_MS), !check.isNeeded);
       if (!(await Promise.race([proven, isFulfilled(Promise.any([...requests, proof]))]))) {
         check.resultAt = this.#backoffStartedAt = Date.now();
         this.#backoffMs = ((1 + check.jitter) * epochMs) / 2;

@@ -2,7 +2,7 @@ import { check, getElement } from "./check.js";
 import type { Hex } from "./bytes.js";
 import { bool, encode, hash, type Infer, list, optional, refine, signature, struct, uint, versioned } from "./codec.js";
 import { LogConfiguration } from "./configuration.js";
-import { ValidatorSignature, verifyValidatorSignatures } from "./finality.js";
+import { getValidatorQuorum, ValidatorSignature, verifyValidatorSignatures } from "./finality.js";
 import { type Genesis, getWitnessCount, MAX_VALIDATORS } from "./genesis.js";
 import { buildStatement, hashHex, Prefix } from "./hash.js";
 import { BatchPath, computeBatchRoot } from "./merkle.js";
@@ -48,7 +48,7 @@ const StatusRequest = versioned(struct({ challenge: hash }));
 /** `lagSlots` is the age of the validator's final block beyond the confirmation depth. */
 const StatusSignature = struct({ validator: uint, signature, lagSlots: uint });
 
-/** Proves that `status` was final on more than a third of the validators after the challenge at the start of `path` was chosen. */
+/** Proves that `status` was final on its signers after the challenge at the start of `path` was chosen. */
 const FreshStatus = struct({ path: BatchPath, status: LogStatus, signatures: list(StatusSignature, MAX_VALIDATORS) });
 
 /** The response of `/v1/relay/status`. `fresh` is absent if too few validators signed one status for the relay in time. */
@@ -59,7 +59,10 @@ export function encodeStatusRequest(nonce: Hex): Uint8Array<ArrayBuffer> {
   return encode(StatusRequest, { challenge: hashHex(Prefix.batchLeaf, nonce) });
 }
 
-/** Checks that the validators have signed the status for the request with `nonce`, and returns their largest lag in milliseconds. */
+/**
+ * Checks that the validators have signed the status for the request with `nonce`, and returns their largest lag in milliseconds.
+ * The lag of a quorum does not count, because its answers on `/v1/log-status` would have no age either.
+ */
 export async function verifyFreshStatus(
   genesis: Genesis,
   nonce: Hex,
@@ -67,12 +70,13 @@ export async function verifyFreshStatus(
 ): Promise<number> {
   const challengeRoot = computeBatchRoot(path, hashHex(Prefix.batchLeaf, nonce));
   const { confirmationDepth, epochBlocks, blockIntervalMs } = genesis.ledger;
-  const lagSlots = Math.max(...signatures.map((signed) => signed.lagSlots));
+  const isQuorum = signatures.length === getValidatorQuorum(genesis);
+  const lagSlots = isQuorum ? 0 : Math.max(...signatures.map((signed) => signed.lagSlots));
   const maxLag = Math.min(confirmationDepth + Math.floor(epochBlocks / 2), Math.floor((epochBlocks * 3) / 4));
   check(lagSlots < maxLag, `a validator lags by ${lagSlots} slots; expected fewer than ${maxLag}`);
   const getStatement = (signed: Infer<typeof StatusSignature>) =>
     buildStatement("fresh-log-status", genesis.id, challengeRoot, encode(LogStatus, status), encode(uint, signed.lagSlots));
-  await verifyValidatorSignatures(genesis, getStatement, signatures, getWitnessCount(genesis));
+  await verifyValidatorSignatures(genesis, getStatement, signatures, isQuorum ? signatures.length : getWitnessCount(genesis));
   return lagSlots * blockIntervalMs;
 }
 
