@@ -26,6 +26,7 @@ import (
 
 func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	storage := s3test.Start(t)
 	c := startOwnerCluster(t, time.Second)
 	aggregators := c.cluster.ListNodes(deployment.RoleAggregator)

@@ -304,14 +304,11 @@ func TestRestoreAfterProcedure(t *testing.T) {
 	procedures, names := listRestoreProcedures(), []string{"replace_server", "exchange_groups"}
 	if *runsAllProcedures {
 		names = slices.Sorted(maps.Keys(procedures))
-	} else {
-		t.Parallel() // The bucket of the full set needs the environment.
 	}
+	t.Parallel()
 	for _, name := range names {
 		t.Run(name, func(t *testing.T) {
-			if name != "prune_with_bucket" {
-				t.Parallel()
-			}
+			t.Parallel()
 			runRestoreTrial(t, procedures[name])
 		})
 	}

@@ -16,6 +16,7 @@ func TestRestoreAfterRotation(t *testing.T) {
 	if !*runsAllProcedures {
 		t.Skip("it needs -all-procedures")
 	}
+	t.Parallel()
 	c, makeValue := startOwnerCluster(t, 0), func(text string) string { return strings.Repeat(text, 10_000) }
 	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte(makeValue("first"))}, client.Mutation{Key: "demo/kept", Value: []byte(makeValue("kept"))})
 	retired := c.cluster.ListNodes(deployment.RoleServer)[0]

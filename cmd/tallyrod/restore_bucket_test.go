@@ -20,6 +20,7 @@ import (
 
 func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	storage := s3test.Start(t)
 	c, kept, lost := startOwnerCluster(t, 0), strings.Repeat("1", 100_000), strings.Repeat("2", 100_000)
 	c.restartServers(func(config *server.Config) { config.ObjectStorage = &storage.Config })
@@ -53,6 +54,7 @@ func TestLongRestoreRewritesValueThatTheBucketLost(t *testing.T) {
 
 func TestLongRestoreStoresValueThatOnlyTheCachesHave(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	storage := s3test.Start(t)
 	c, value := startOwnerCluster(t, 0), strings.Repeat("1", 100_000)
 	c.restartServers(func(config *server.Config) { config.ObjectStorage = &storage.Config })

@@ -121,6 +121,7 @@ func (c *ownerCluster) countLocalValues() int {
 
 func TestObjectStorage(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	storage := s3test.Start(t)
 	c := startOwnerCluster(t, time.Second)
 	c.restartServers(func(config *server.Config) { config.ObjectStorage, config.RaftLogBytes = &storage.Config, 64<<10 })
@@ -167,6 +168,7 @@ func TestObjectStorage(t *testing.T) {
 
 func TestMigrationReadsValuesFromTheAggregatorsBucket(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	storage := s3test.Start(t)
 	c, value := startOwnerCluster(t, 0), strings.Repeat("1", 100_000)
 	for _, n := range c.cluster.ListNodes(deployment.RoleAggregator) {

@@ -17,6 +17,7 @@ import (
 
 func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	bucket := s3test.Start(t)
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.configs[0].ObjectStorage = &bucket.Config
@@ -36,6 +37,7 @@ func TestValueThatTheBucketLostIsFetchedAgain(t *testing.T) {
 
 func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	bucket := s3test.Start(t)
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.configs[0].ObjectStorage = &bucket.Config
@@ -70,6 +72,7 @@ func TestAggregatorThatRestartsInABucketOutageCountsForSaved(t *testing.T) {
 
 func TestReplacedValueLeavesTheBucket(t *testing.T) {
 	testutil.RequireLongTests(t)
+	t.Parallel()
 	bucket := s3test.Start(t)
 	c, value := newCluster(t), strings.Repeat("v", directory.MaxInlineValueBytes+1)
 	c.configs[0].ObjectStorage = &bucket.Config

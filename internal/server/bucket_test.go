@@ -15,13 +15,14 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // startClusterWithBucket returns a cluster whose bucket already has values, and that bucket's objects by hash. It accepts no upload, and fails each request for a nil object.
 func startClusterWithBucket(t *testing.T, values ...[]byte) (*testCluster, *sync.Map) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	t.Parallel()
+	s3test.SetCredentials(t)
 	objects := new(sync.Map)
 	for _, value := range values {
 		objects.Store(protocol.HashBytes(value).String(), value)

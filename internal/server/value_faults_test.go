@@ -18,6 +18,7 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/internal/store/objectstore"
+	"github.com/tallyrod/tallyrod/internal/store/objectstore/s3test"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -72,8 +73,8 @@ func TestLongLogTakesLargeWritesBesideAnEmptyReplica(t *testing.T) {
 }
 
 func TestBucketOutageDelaysNoLocalValue(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
+	t.Parallel()
+	s3test.SetCredentials(t)
 	uploaded, local := makeLargeValue("uploaded"), makeLargeValue("local")
 	var isRequested atomic.Bool
 	// Uploads are refused, and the download of one value never ends.

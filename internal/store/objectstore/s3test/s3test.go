@@ -3,11 +3,13 @@ package s3test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -33,6 +35,13 @@ type Server struct {
 	process *os.Process
 }
 
+var setEnvironment = sync.OnceValue(func() error {
+	return errors.Join(os.Setenv("AWS_ACCESS_KEY_ID", "test-access-key"), os.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key"), os.Unsetenv("AWS_SESSION_TOKEN"))
+})
+
+// SetCredentials puts the test credentials in the environment until the process exits. Unlike t.Setenv, it allows t.Parallel.
+func SetCredentials(t *testing.T) { testutil.RequireNoError(t, setEnvironment()) }
+
 // Start runs the server until t ends, and sets its credentials in the
 // environment. It skips t if the program weed is not on PATH.
 func Start(t *testing.T) *Server {
@@ -40,9 +49,7 @@ func Start(t *testing.T) *Server {
 	if _, err := exec.LookPath("weed"); err != nil {
 		t.Skip("this test needs SeaweedFS: the program weed is not on PATH (.ci/run installs it)")
 	}
-	t.Setenv("AWS_ACCESS_KEY_ID", "test-access-key")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "test-secret-key")
-	t.Setenv("AWS_SESSION_TOKEN", "")
+	SetCredentials(t)
 	directory := t.TempDir()
 	logFile, err := os.Create(filepath.Join(directory, "weed.log"))
 	if err != nil {
