@@ -24,7 +24,7 @@ func (c *checker) checkConfirmations(totals *keyTotals, key history.KeyHistory) 
 		if !operation.IsConfirmed() {
 			continue
 		}
-		if totals.confirmedCount++; isAfterConviction && !c.isPartitioned(operation.Invoked) {
+		if totals.confirmedCount++; isAfterConviction && !operation.IsSaved() && !c.isPartitioned(operation.Invoked) {
 			totals.g9.addf("key %q: %s is confirmed after the final conviction at %.3fs", key.Key, describeRow(operation), c.firstConviction.Seconds())
 		}
 	}

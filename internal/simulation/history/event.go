@@ -99,6 +99,8 @@ type Operation struct {
 	Outcome   Outcome        `json:"outcome"`
 	// IsConfirmed says that the call returned a confirmed result.
 	IsConfirmed bool `json:"confirmed"`
+	// IsSaved says that a write was already saved when its call returned. It is then confirmed, even on a convicted log.
+	IsSaved bool `json:"saved,omitempty"`
 	// Delay is the time from the scheduled send time to Invoked.
 	Delay time.Duration `json:"delay_ns,omitempty"`
 	// LogSize is the size of the log in the response.

@@ -45,7 +45,7 @@ type OperationRow struct {
 	delayMicros uint32
 	Clock       uint16
 	IsWrite     bool
-	// flags holds the indexes in outcomes and in phases, and confirmedFlag.
+	// flags holds the indexes in outcomes and in phases, confirmedFlag and savedFlag.
 	flags uint8
 }
 
@@ -54,6 +54,7 @@ const (
 	indexMask     = 0b11
 	phaseShift    = 2
 	confirmedFlag = 1 << 4
+	savedFlag     = 1 << 5
 )
 
 // GetOutcome returns the operation's outcome.
@@ -64,6 +65,9 @@ func (r *OperationRow) IsOK() bool { return r.flags&indexMask == 0 }
 
 // IsConfirmed reports whether the call returned a confirmed result.
 func (r *OperationRow) IsConfirmed() bool { return r.flags&confirmedFlag != 0 }
+
+// IsSaved reports whether the call returned a saved write.
+func (r *OperationRow) IsSaved() bool { return r.flags&savedFlag != 0 }
 
 // GetPhase returns the operation's phase.
 func (r *OperationRow) GetPhase() Phase { return phases[r.flags>>phaseShift&indexMask] }
@@ -145,6 +149,9 @@ func (o *Operation) addTo(h *History, offset Time) {
 	}
 	if o.IsConfirmed {
 		row.flags |= confirmedFlag
+	}
+	if o.IsSaved {
+		row.flags |= savedFlag
 	}
 	p, keyIndex := h.lockPartition(o.Key)
 	defer p.mutex.Unlock()

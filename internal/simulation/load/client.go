@@ -221,9 +221,8 @@ func (c *Client) recordRead(operation history.Operation, item client.Item, err e
 
 func (c *Client) recordWrite(operation history.Operation, mutation client.Mutation, result client.WriteResult) {
 	operation.IsWrite, operation.Key, operation.Version = true, mutation.Key, uint32(result.Version)
-	// Confirmed is also set for a saved write, whose log has no cosignatures after a conviction.
-	mayLackCosignatures := result.State == client.WriteSaved && len(c.generator.listCheats()) > 0
-	operation.IsConfirmed, operation.LogSize = result.Err == nil && result.Confirmed && !mayLackCosignatures, result.Receipt.Head.Size
+	operation.IsConfirmed, operation.LogSize = result.Err == nil && result.Confirmed, result.Receipt.Head.Size
+	operation.IsSaved = result.State == client.WriteSaved
 	if result.Err != nil {
 		operation.OperationID = result.OperationID
 	}
