@@ -33,7 +33,8 @@ func (m *signingMonitor) recordStatus(now time.Duration, status *cosigning.Statu
 	if size := status.Checkpoint.Size; size != m.checkpointSize || size >= m.headSize {
 		m.checkpointSize, m.progressTime = size, now
 	}
-	if isStalled := !status.HasQuorum && now-m.progressTime >= minSigningStall; isStalled != m.isStalled.Load() {
+	// The time without a leader counts for progressTime, but not for status.Lag.
+	if isStalled := !status.HasQuorum && min(status.Lag, now-m.progressTime) >= minSigningStall; isStalled != m.isStalled.Load() {
 		m.isStalled.Store(isStalled)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/server/cosigning"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestSigningStallsOnlyWhileAHeadStaysUnsigned(t *testing.T) {
@@ -27,6 +28,18 @@ func TestSigningStallsOnlyWhileAHeadStaysUnsigned(t *testing.T) {
 		}
 		if monitor.isStalled.Load() != test.isStalled {
 			t.Errorf("%s: isStalled is %t; expected %t", name, !test.isStalled, test.isStalled)
+		}
+	}
+}
+
+func TestElectionDoesNotCountAsASigningStall(t *testing.T) {
+	const electionDuration = 3 * time.Second
+	var monitor signingMonitor
+	monitor.recordHead(10)
+	for _, lag := range []time.Duration{protocol.MaxConfirmationHold, minSigningStall} {
+		monitor.recordStatus(electionDuration+lag, &cosigning.Status{Lag: lag})
+		if expected := lag >= minSigningStall; monitor.isStalled.Load() != expected {
+			t.Errorf("isStalled is %t when the new leader's first head has waited for %v; expected %t", !expected, lag, expected)
 		}
 	}
 }
