@@ -6,20 +6,26 @@ import (
 	"testing"
 	"time"
 
-	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/internal/store/directory"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
 // isRefusedForSpace sends write, which must either apply or be refused with errAggregatorDisks.
-func isRefusedForSpace(t *testing.T, client *transport.Client, write protocol.WriteWithValue) bool {
-	t.Helper()
-	var response protocol.WriteResponse
-	testutil.RequireNoError(t, transport.CallWire(t.Context(), client, protocol.RouteWrite, &protocol.WriteRequest{Writes: []protocol.WriteWithValue{write}}, &response))
-	refusal := response.Results[0].Refusal
+func (c *testCluster) requireResults(target *testReplica, writes ...protocol.WriteWithValue) []protocol.WriteResult {
+	c.Helper()
+	return retryTimeouts(c, func() ([]protocol.WriteResult, error) {
+		var response protocol.WriteResponse
+		err := c.call(target.client, protocol.RouteWrite, &protocol.WriteRequest{Writes: writes}, &response)
+		return response.Results, err
+	})
+}
+
+func (c *testCluster) isRefusedForSpace(target *testReplica, write protocol.WriteWithValue) bool {
+	c.Helper()
+	refusal := c.requireResults(target, write)[0].Refusal
 	if refusal != nil && (refusal.Error.Code != protocol.CodeNoSpace || refusal.Error.Error() != errAggregatorDisks.Error()) {
-		t.Fatalf("version %d has refusal %+v; expected a lack of space", write.Write.Version, refusal)
+		c.Fatalf("version %d has refusal %+v; expected a lack of space", write.Write.Version, refusal)
 	}
 	return refusal != nil
 }
@@ -28,12 +34,7 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
 	target, client, keyCount := c.replicas[0], &session{cluster: c}, 0
-	sendWrites := func(writes ...protocol.WriteWithValue) ([]protocol.WriteResult, error) {
-		var response protocol.WriteResponse
-		err := transport.CallWire(t.Context(), target.client, protocol.RouteWrite, &protocol.WriteRequest{Writes: writes}, &response)
-		return response.Results, err
-	}
-	isRefused := func(write protocol.WriteWithValue) bool { return isRefusedForSpace(t, target.client, write) }
+	isRefused := func(write protocol.WriteWithValue) bool { return c.isRefusedForSpace(target, write) }
 	isNewKeyRefused := func() bool { keyCount++; return isRefused(c.makeOwnerWrite(fmt.Sprint(keyCount), 1, []byte("value"))) }
 	makeDeletion := func(version uint64) protocol.WriteWithValue { return c.makeOwnerWrite("key", version, nil) }
 	stored := c.makeOwnerWrite("key", 1, []byte("value"))
@@ -54,8 +55,8 @@ func TestGrowthIsRefusedWhileAggregatorDisksAreLow(t *testing.T) {
 	client.requireValue(target, "key", []byte("value"))
 	client.requireWrite(target, stored) // A repeated write gets its receipt.
 	client.requireWrite(target, c.makeOwnerWrite(directory.QuotaKey, 1, []byte("1 GiB")))
-	if results, err := sendWrites(c.makeOwnerWrite("other", 1, []byte("value")), makeDeletion(2)); err != nil || results[0].Refusal == nil || results[1].Holder == nil {
-		t.Errorf("a put and a deletion in one request have the results %+v and error %v; expected a refusal and a receipt", results, err)
+	if results := c.requireResults(target, c.makeOwnerWrite("other", 1, []byte("value")), makeDeletion(2)); results[0].Refusal == nil || results[1].Holder == nil {
+		t.Errorf("a put and a deletion in one request have the results %+v; expected a refusal and a receipt", results)
 	}
 	client.requireWrite(target, c.makeOwnerWrite("other", 1, nil)) // This cancels the refused put.
 
@@ -90,7 +91,7 @@ func TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow(t *testing.T) {
 			client.requireWrite(target, stored)
 			reportLowDisks(t, client, stored)
 			for version := uint64(2); int(version)*(len(key)+len(value)) < 2*signerCancellationBurstBytes; version++ {
-				if isRefusedForSpace(t, target.client, c.makeOwnerWrite(key, version, value)) {
+				if c.isRefusedForSpace(target, c.makeOwnerWrite(key, version, value)) {
 					if version == 2 {
 						t.Fatal("the first unchanged write was refused")
 					}

@@ -85,8 +85,7 @@ func TestEveryReplicaSignsOnlyWhileAQuorumCosigns(t *testing.T) {
 					expectedCode = protocol.CodeOverloaded // Its retry time keeps the client from dialing the other replicas.
 				}
 				err := c.call(target.client, route, request, new(wire.Empty))
-				// A replica that has not noticed the stall yet refuses a read with 503.
-				for attempt := 0; request == read && protocol.HasCode(err, protocol.CodeUnavailable) && attempt < 3; attempt++ {
+				for attempt := 0; request == read && isSpeedRefusal(err) && attempt < 3; attempt++ {
 					err = c.call(target.client, route, request, new(wire.Empty))
 				}
 				if refusal, found := errors.AsType[*protocol.Error](err); !found || refusal.Code != expectedCode || (refusal.RetryAfter > 0) != (request == read) {

@@ -38,7 +38,7 @@ func TestProofsOfLargeBatchesMatchTheirState(t *testing.T) {
 		readers.Go(func() {
 			for client := (&session{cluster: c}); ; {
 				_, err := client.read(c.replicas[reader%3], queries...)
-				if err != nil && (!protocol.HasCode(err, protocol.CodeUnavailable) || strings.Contains(err.Error(), "replaced the state")) {
+				if err != nil && !isStarvedCosigning(err) && (!protocol.HasCode(err, protocol.CodeUnavailable) || strings.Contains(err.Error(), "replaced the state")) {
 					t.Errorf("read failed: %v", err)
 					return
 				}

@@ -67,8 +67,29 @@ func (s *session) write(target *testReplica, writes ...protocol.WriteWithValue) 
 	return response.Results, s.accept(response.Checkpoint, frontier, err)
 }
 
-// retryTimeouts repeats request while it fails because the request timeout or the election
-// timeout has passed or rounds are late, which depends on the machine's speed. Any other error fails the test.
+// isSpeedRefusal reports whether err depends on the machine's speed: a timeout has passed, or rounds are late.
+// With -strict it accepts only the late rounds.
+func isSpeedRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*protocol.Error](err)
+	switch {
+	case !isRefusal:
+		return false
+	case *isStrict:
+		return refusal.Message == errDelegated.Error()
+	case strings.HasPrefix(refusal.Message, "call "): // A stream repeats its last error for 100 ms, which can span a restart, and closes after 5 s without a heartbeat.
+		return strings.HasSuffix(refusal.Message, ": EOF") || strings.HasSuffix(refusal.Message, "i/o timeout")
+	}
+	return slices.Contains([]string{sequencing.ErrTimeout.Error(), sequencing.RefusalNoLeader, errUnconfirmed.Error(), errDelegated.Error()}, refusal.Message)
+}
+
+// isStarvedCosigning reports whether err is the 429 of a replica without cosignatures, or that of a call behind it on its stream.
+// The mock aggregators share the replicas' process, so they stall with it. With -strict the result is false.
+func isStarvedCosigning(err error) bool {
+	return !*isStrict && protocol.HasCode(err, protocol.CodeOverloaded) &&
+		(strings.Contains(err.Error(), "aggregators do not cosign") || strings.Contains(err.Error(), "this route is overloaded"))
+}
+
+// retryTimeouts repeats request while it fails because of the machine's speed. Any other error fails the test.
 func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (result Result) {
 	c.Helper()
 	var err error
@@ -77,15 +98,7 @@ func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (
 			c.Logf("retrying after error: %v", err)
 		}
 		result, err = request()
-		refusal, isRefusal := errors.AsType[*protocol.Error](err)
-		if isRefusal && *isStrict {
-			return refusal.Message != errDelegated.Error()
-		}
-		// A stream repeats its last error for 100 ms, which can span a restart, and closes after 5 s without a heartbeat.
-		if isRefusal && strings.HasPrefix(refusal.Message, "call ") && (strings.HasSuffix(refusal.Message, ": EOF") || strings.HasSuffix(refusal.Message, "i/o timeout")) {
-			return false
-		}
-		return !isRefusal || (refusal.Message != sequencing.ErrTimeout.Error() && refusal.Message != sequencing.RefusalNoLeader && refusal.Message != errDelegated.Error())
+		return !isSpeedRefusal(err) && !isStarvedCosigning(err)
 	})
 	testutil.RequireNoError(c, err)
 	return result
@@ -148,12 +161,6 @@ type workload struct {
 	heads    map[uint64]protocol.TreeHead
 }
 
-// isOutageRefusal accepts status 503, the 429 of a replica without cosignatures, and that of the calls behind it on its stream.
-func isOutageRefusal(err error) bool {
-	return protocol.HasCode(err, protocol.CodeUnavailable) || (protocol.HasCode(err, protocol.CodeOverloaded) &&
-		(strings.Contains(err.Error(), "aggregators do not cosign") || strings.Contains(err.Error(), "this route is overloaded")))
-}
-
 func (c *testCluster) startWorkload() *workload {
 	w := &workload{cluster: c, versions: map[string]uint64{}, records: map[string]protocol.Write{}, heads: map[uint64]protocol.TreeHead{}}
 	targets := slices.Clone(c.replicas)
@@ -163,7 +170,7 @@ func (c *testCluster) startWorkload() *workload {
 			random, client := rand.New(rand.NewPCG(seed, 0)), &session{cluster: c}
 			for !w.isStopped.Load() {
 				if err := w.runOperations(client, targets[random.IntN(len(targets))], fmt.Sprint("load/", random.IntN(8))); err != nil {
-					if !isOutageRefusal(err) && c.Context().Err() == nil {
+					if !protocol.HasCode(err, protocol.CodeUnavailable) && !isStarvedCosigning(err) && c.Context().Err() == nil {
 						c.Errorf("unexpected refusal: %v", err)
 					}
 					time.Sleep(5 * time.Millisecond)
