@@ -477,6 +477,24 @@ test("expected failure: calls that time out do not shed a call with a longer tim
     await expectFailure(() => assert.deepEqual(results, [true, true]));
   }));
 
+for (const value of [Uint8Array.of(1), undefined]) {
+  test(`a ${value ? "put" : "deletion"} under require waits for a confirmation after another tab has stored its receipt`, (context) =>
+    runInVirtualTime(context, async () => {
+      const { model, provider, tab, key, deleteKey } = openHealthyModel();
+      await deleteKey(tab);
+      Object.assign(provider, { lacksQuorum: true, writeDelayMs: 1000 });
+      const startedAt = Date.now();
+      const apply = (scope: Scope) => tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value });
+      const rejection = assert.rejects(tab.scope.run(apply, { timeoutMs: 10_000 }), { code: "unknown_outcome" });
+      await sleep(500);
+      provider.writeDelayMs = 0;
+      const other = model.openTab(false);
+      await resendPending(other, other, key);
+      await rejection;
+      assert.ok(Date.now() - startedAt >= 10_000, `the call has ended after ${Date.now() - startedAt} ms`);
+    }));
+}
+
 test("a write whose receipt a later read confirms stays receipted in a successor", (context) =>
   runInVirtualTime(context, async () => {
     const { provider, tab, key } = openHealthyModel();

@@ -22,7 +22,7 @@ import { signIfPossible, stopWrite } from "./outbox/queue.js";
 import { isActive, isSameReceipt, isUnresolved, type OwnWrite } from "./outbox/record.js";
 import { type OutboxRequest, pollCall, type PollResult } from "./outbox/request.js";
 import { failRequest, finishRead, finishRequest, finishSend, recordSendAnswer } from "./outbox/response.js";
-import { completeSharedWrite } from "./outbox/table.js";
+import { completeSharedWrite, UNCONFIRMED_ELSEWHERE } from "./outbox/table.js";
 import type { Call } from "./policy.js";
 import { buildReceipt, readItems, type ReadRecords, readRecords } from "./read.js";
 import { UnconfirmedError, UnknownOutcomeError, type WriteReceipt, type WriteStatus } from "./results.js";
@@ -43,11 +43,12 @@ export interface WriteCall extends Call {
 export function endRequest(outbox: Outbox, call: OutboxCall, error: unknown): void {
   const sentWrites = call.runningRequest?.sentWrites ?? [];
   if (call.runningRequest?.sendAnswer) {
-    // The error concerns this call alone, so each other call applies its own policy to its receipt.
-    for (const sent of sentWrites.filter((carried) => carried.receipt && isAwaitedByAnother(carried, call)))
+    // An interruption concerns no call, and any other error this one alone. Each other call applies its own policy to its receipt.
+    const isInterrupted = error === INTERRUPTED;
+    for (const sent of sentWrites.filter((carried) => carried.receipt && (isInterrupted || isAwaitedByAnother(carried, call))))
       completeSharedWrite(outbox, Object.assign(sent, { isSentElsewhere: true }));
-    finishSend(outbox, call, false, error);
-    if (error !== INTERRUPTED) detachCall(outbox, call, error);
+    finishSend(outbox, call, false, isInterrupted ? UNCONFIRMED_ELSEWHERE : error);
+    if (!isInterrupted) detachCall(outbox, call, error);
   } else if (call.runningRequest) (error === INTERRUPTED ? finishRequest : failRequest)(outbox, call, error);
   for (const sent of sentWrites) if (sent.state !== "pending") completeSharedWrite(outbox, sent);
 }
