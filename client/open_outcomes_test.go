@@ -36,27 +36,6 @@ func TestPendingWriteGetsADefiniteOutcomeAfterAMigration(t *testing.T) {
 	testutil.ExpectFailure(t, err)
 }
 
-// The conflict is saved, but no member of a convicted log confirms it.
-func TestWriteThatLosesItsVersionOnAConvictedLogIsDecidedUnderRequire(t *testing.T) {
-	f := newFixture(t)
-	c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire, ManualResend: true})
-	write := f.createPendingWrites(c, "alice/key", "pending")[0]
-	f.appendWrite("alice", "alice/key", "concurrent")
-	f.change(func() {
-		f.withholdsConfirmations = true
-		f.publishProgress(func(progress *protocol.Progress) {
-			progress.Saved, progress.Convicted = f.log.Checkpoint().TreeHead, true
-		})
-	})
-	must(f.network.GetProgress(f.ctx))
-	c.ResendWritesAndWait(f.ctx, time.Second)
-	status, err := c.WaitForWrite(f.withTimeout(), write, client.WriteReceipted)
-	if status.State != client.WritePending {
-		err = nil
-	}
-	testutil.ExpectFailure(t, err)
-}
-
 // blockingSigner closes started at its first signature, and signs once released is closed.
 type blockingSigner struct {
 	key               *protocol.PrivateKey

@@ -31,8 +31,10 @@ type observedRecord struct {
 
 // observeDurableRecords returns the records of keys in a log that every successor includes. That is a confirmed log, or,
 // for an application that continues after a violation, a saved one, because nobody confirms a log then.
-func (c *Client) observeDurableRecords(ctx context.Context, keys []string) ([]observedRecord, error) {
-	if !c.options.ContinueAfterViolation || c.getPolicy(ctx) == ConfirmationRequire || c.GetViolation() == "" {
+// A caller under ConfirmationRequire does not wait for that, and leaves it to the background call.
+func (c *Client) observeDurableRecords(call *outboxCall, keys []string) ([]observedRecord, error) {
+	ctx := call.ctx
+	if !c.options.ContinueAfterViolation || (c.getPolicy(ctx) == ConfirmationRequire && call.id != outbox.Background) || c.GetViolation() == "" {
 		return c.observeRecords(ctx, ConfirmationRequire, keys)
 	}
 	records, err := c.observeRecords(ctx, ConfirmationWait, keys)
@@ -112,7 +114,7 @@ func (c *Client) readVersions(call *outboxCall, request *outbox.Request) error {
 }
 
 func (c *Client) inspectKeys(call *outboxCall, request *outbox.Request) error {
-	observed, err := c.observeDurableRecords(call.ctx, c.listOutboxKeys(request))
+	observed, err := c.observeDurableRecords(call, c.listOutboxKeys(request))
 	if err != nil {
 		return err
 	}

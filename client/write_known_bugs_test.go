@@ -124,6 +124,24 @@ func TestSavedConflictBlocksNoKeyOnAConvictedLog(t *testing.T) {
 	expectEqual(t, "version", f.put(c, "alice/key", "second").Version, 3)
 }
 
+// The conflict is saved, but no member of a convicted log confirms it.
+func TestWriteThatLosesItsVersionOnAConvictedLogIsDecidedUnderRequire(t *testing.T) {
+	f := newFixture(t)
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire, ContinueAfterViolation: true, ManualResend: true})
+	write := f.createPendingWrites(c, "alice/key", "pending")[0]
+	f.appendWrite("alice", "alice/key", "concurrent")
+	f.change(func() {
+		f.withholdsConfirmations, f.commitsAtOnce = true, true
+		f.publishProgress(func(progress *protocol.Progress) {
+			progress.Saved, progress.Convicted = f.log.Checkpoint().TreeHead, true
+		})
+	})
+	must(f.network.GetProgress(f.ctx))
+	c.ResendWrites()
+	status, _ := c.WaitForWrite(f.ctx, write, client.WriteReceipted)
+	expectEqual(t, "state", status.State, client.WriteFailed)
+}
+
 // A server reserves a contended key for an operation ID, so every attempt must have the same one.
 func TestDeletionKeepsItsOperationIDThroughConflicts(t *testing.T) {
 	const conflictCount = 20

@@ -39,4 +39,6 @@
 ## A write that lost its version on a convicted log
 
 After a conviction, some load processes ended their drain only at its timeout, and kept attesting. With 300 clients and three aggregators paused for 14 s, the cause was a pending write whose version another client had taken. Only a confirmed read proves that under `require`, which background resends use if it is the client's default, and nobody confirms a convicted log.
-The write therefore stays pending until a migration, and its reads are new operations to attest. With `--confirmation wait`, a saved read proved the conflict, and the drain ended within 4 s instead of at its timeout of 90 s. This is the policy's intended behavior, so nothing was changed.
+The write therefore stays pending until a migration, and its reads are new operations to attest. With `--confirmation wait`, a saved read proved the conflict, and the drain ended within 4 s instead of at its timeout of 90 s. That was first called intended.
+
+**Later fix.** A saved conflict meets every policy, so the Go client's background call now decides by a saved read under `require` too, as the TypeScript one did. `TestWriteThatLosesItsVersionOnAConvictedLogIsDecidedUnderRequire` shows it. Without `ContinueAfterViolation`, a client sends a convicted provider nothing, so its writes wait for the migration.
