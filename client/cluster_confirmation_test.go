@@ -119,6 +119,15 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return answer, nil
 		}),
+		protocol.RouteForce: handleMessage(func(request *protocol.ForceRequest) (wire.Message, error) {
+			if node.keyState == nil {
+				return nil, protocol.Errorf(protocol.CodeNotFound, "the node enforces no deletion")
+			}
+			response := &protocol.ForceResponse{KeyState: *node.keyState, IsAcknowledged: request.Deletion != nil}
+			cosigners, _ := m.findCosigners()
+			cosigners.SignForceResponse(request, response, node.key)
+			return response, nil
+		}),
 		protocol.RouteRelayViolation: handleMessage(func(view *protocol.Checkpoint) (wire.Message, error) {
 			if !m.relays || !m.state.LatestLog().Progress.Convicted {
 				return nil, errMockRefusal

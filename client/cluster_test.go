@@ -59,6 +59,8 @@ type mockNode struct {
 	epoch, configurationSequence uint64
 	attestations                 []*protocol.Attestation
 	uploads                      []protocol.Observation
+	// keyState, if set, answers each protocol.ForceRequest.
+	keyState *protocol.KeyState
 }
 
 func must[T any](value T, err error) T {

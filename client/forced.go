@@ -15,9 +15,16 @@ import (
 const (
 	// forceRoundTimeout bounds the wait for the members' responses, besides its round trips.
 	forceRoundTimeout = time.Second
+	// lateMemberTimeout bounds that wait once a quorum has responded. It has no round trips, because the provider can inflate their estimate.
+	lateMemberTimeout = time.Second
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
 )
+
+// getLookupTimeout returns LookupTimeout with its round trips. Their limit leaves a call of DefaultTimeout the time to force its deletion.
+func (n *Network) getLookupTimeout() time.Duration {
+	return min(n.roundTrip.ExtendTimeout(LookupTimeout), 2*LookupTimeout)
+}
 
 // forcingDriver runs the rounds that the outbox asks for. The client's mutex guards it.
 type forcingDriver struct {
@@ -56,8 +63,8 @@ func (c *Client) pollForcing() {
 
 // runForceRound asks the members of log, and commits the copy that the outbox signs for their answer.
 func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failureCount int) {
-	runLookup := func(lookUp func(context.Context)) {
-		ctx, cancel := context.WithTimeout(c.network.ctx, c.network.roundTrip.ExtendTimeout(LookupTimeout))
+	runLookup := func(timeout time.Duration, lookUp func(context.Context)) {
+		ctx, cancel := context.WithTimeout(c.network.ctx, timeout)
 		defer cancel()
 		lookUp(ctx)
 	}
@@ -71,9 +78,9 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	answer.Responses = c.network.askMembers(cosigners, request, func(responses []protocol.ForceResponse) bool { return round.IsDecided(responses, answer.Quorum) })
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {
-		runLookup(c.network.status.checkAfterFailure)
-	} else if !round.IsDecided(answer.Responses, answer.Quorum) { // The outbox may sign a copy, and needs to know whether it does so as the owner.
-		runLookup(func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
+		runLookup(c.network.roundTrip.ExtendTimeout(LookupTimeout), c.network.status.checkAfterFailure)
+	} else if !round.NeedsNoSignature(answer.Responses, answer.Quorum) { // The outbox may sign a copy, and needs to know whether it does so as the owner.
+		runLookup(c.network.getLookupTimeout(), func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
 	}
 	var isClosed bool
 	c.changeOutbox(func(o *outboxDriver) {
@@ -110,10 +117,19 @@ func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.Fo
 		})
 	}
 	go func() { calls.Wait(); cancel() }()
+	var lateTimeout <-chan time.Time
 	for range members {
-		if response := <-arrivals; response != nil {
+		select {
+		case <-lateTimeout:
+			return responses
+		case response := <-arrivals:
+			if response == nil {
+				continue
+			}
 			if responses = append(responses, *response); isDecided(responses) {
-				break
+				return responses
+			} else if len(responses) == cosigners.Group.Quorum() {
+				lateTimeout = time.After(lateMemberTimeout)
 			}
 		}
 	}

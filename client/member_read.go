@@ -87,7 +87,7 @@ func (c *Client) sendMemberBatch(batch *memberBatch) error {
 	defer cancel()
 	nonce := protocol.GenerateHash()
 	batch.responses, err = routing.Call[*protocol.MemberReadResponse]{
-		Nodes: batch.members, NeededCount: batch.cosigners.Group.Quorum(), RoundTrip: &n.roundTrip, IsComplete: batch.isDecided,
+		Nodes: batch.members, NeededCount: batch.cosigners.Group.Quorum(), RoundTrip: &n.roundTrip, MaxHedgeDelay: memberReadTimeout / 2, IsComplete: batch.isDecided,
 		Attempt: func(ctx context.Context, member *routing.Node) (*protocol.MemberReadResponse, error) {
 			request, response := &protocol.MemberReadRequest{Nonce: nonce, Queries: batch.queries}, new(protocol.MemberReadResponse)
 			if member == batch.members[0] {

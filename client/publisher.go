@@ -73,7 +73,7 @@ func (c *Client) changeRegistration(ctx context.Context, mutation Mutation, must
 	defer cancel()
 	lookupCtx := ctx
 	if mutation.Delete {
-		lookupCtx, cancel = context.WithTimeout(ctx, c.network.roundTrip.ExtendTimeout(LookupTimeout))
+		lookupCtx, cancel = context.WithTimeout(ctx, c.network.getLookupTimeout())
 		defer cancel()
 	}
 	latest, isPending, err := c.findLatestRegistration(lookupCtx, mutation.Key)

@@ -231,8 +231,27 @@ func (r *ForceRound) NewRequest(logID, nonce protocol.Hash) *protocol.ForceReque
 }
 
 // IsDecided reports whether no further member's response to the round is worth waiting for.
-// A signature waits for all, because the first 2f+1 may be faulty members and ones from which the provider withholds its log.
 func (r *ForceRound) IsDecided(responses []protocol.ForceResponse, quorum int) bool {
+	return r.NeedsNoSignature(responses, quorum) || (r.Copy == nil && hasFinalKeyState(responses, quorum))
+}
+
+// hasFinalKeyState reports whether f+1 of a quorum of responses have the largest claims, so that the f others cannot change selectKeyState.
+// Any other quorum may consist of faulty members and ones from which the provider withholds its log.
+func hasFinalKeyState(responses []protocol.ForceResponse, quorum int) bool {
+	var largest protocol.KeyState
+	for index := range responses {
+		state := &responses[index].KeyState
+		largest.Version, largest.WriteNonce = max(largest.Version, state.Version), max(largest.WriteNonce, state.WriteNonce)
+		largest.RegistrationVersion = max(largest.RegistrationVersion, state.RegistrationVersion)
+	}
+	countClaims := func(hasOperation bool) int {
+		return countResponses(responses, func(r *protocol.ForceResponse) bool { return r.KeyState == largest && r.HasOperation == hasOperation })
+	}
+	return len(responses) >= quorum && (countClaims(true) > quorum/2 || (countClaims(true) == 0 && countClaims(false) > quorum/2))
+}
+
+// NeedsNoSignature reports whether a quorum holds the round's copy, or shows a key for which no first copy is signed.
+func (r *ForceRound) NeedsNoSignature(responses []protocol.ForceResponse, quorum int) bool {
 	if r.Copy != nil {
 		return r.isAcknowledged(responses, quorum)
 	}

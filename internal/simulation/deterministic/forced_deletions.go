@@ -222,7 +222,7 @@ func (d *deleter) askMembers() {
 			return !response.HasOperation && (round.Copy == nil || response.Version < round.Copy.Version)
 		})) >= aggregatorQuorum
 		// Without an ordinary form, the deletion goes on until its copy has no limit, and so stays valid under any load.
-		if isApplied || (round.IsDecided(responses, aggregatorQuorum) && (d.isSigned || round.Copy == nil || round.Copy.MaxChainStart == 0)) {
+		if isApplied || (round.NeedsNoSignature(responses, aggregatorQuorum) && (d.isSigned || round.Copy == nil || round.Copy.MaxChainStart == 0)) {
 			if d.running = nil; round.Copy != nil && !d.isSigned {
 				d.recordAcknowledgment(round.Copy.Version)
 			}

@@ -14,6 +14,8 @@ import type { OutboxStore } from "./outbox-store.js";
 import type { Sender } from "./send.js";
 
 const ROUND_TIMEOUT_MS = 1000;
+/** Bounds a round once a quorum has responded. It has no round trips, because the provider can inflate their estimate. */
+const LATE_MEMBER_TIMEOUT_MS = 1000;
 /** The pause after a failure of the store. */
 const RETRY_DELAY_MS = 1000;
 
@@ -39,6 +41,7 @@ export async function askMembers(network: Network, ...[parent, round, failureCou
           await cosigners.verifyForceResponse(request, index, response);
           claims.push(response);
           if (isRoundDecided(round, claims, quorum)) resolve(undefined);
+          else if (claims.length === quorum) runDetached(scope.sleep(LATE_MEMBER_TIMEOUT_MS).then(resolve));
         }),
       );
     parent.run(askAll, { timeoutMs: nodes.roundTrip.extendTimeout(ROUND_TIMEOUT_MS) }).then(resolve, reject);

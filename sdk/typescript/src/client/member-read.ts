@@ -80,6 +80,7 @@ async function collectQuorum(network: Network, parent: Scope, cosigners: Cosigne
       request: encode(MemberReadRequest, request),
       parse,
       maxResponseBytes: 0,
+      maxHedgeDelayMs: TIMEOUT_MS / 2, // The provider can inflate the estimate of a round trip.
     };
     return scope.run((limited) => nodes.callMany(limited, { ...call, neededCount: quorum, isFinal: () => true, isComplete }), {
       timeoutMs: nodes.roundTrip.extendTimeout(TIMEOUT_MS),

@@ -193,16 +193,28 @@ function findEarlierWrite({ ownWrite: own, keyQueue, claimedVersion }: Forcing):
   );
 }
 
-/**
- * Reports whether no further member's response to `round` is worth waiting for. A signature waits for all,
- * because the first 2f + 1 may be faulty members and ones from which the provider withholds its log.
- */
+/** Reports whether no further member's response to `round` is worth waiting for. */
 export function isRoundDecided({ offeredCopy }: ForceRound, claims: MemberClaim[], quorum: number): boolean {
   if (offeredCopy) return isAcknowledged(offeredCopy, claims, quorum);
-  return (
-    claims.filter(({ isTombstone, version, writeNonce }) => isTombstone || version === 0 || writeNonce <= FORMAT_2_NONCE_FLAG).length >=
-    quorum
+  const unforcible = claims.filter(
+    ({ isTombstone, version, writeNonce }) => isTombstone || version === 0 || writeNonce <= FORMAT_2_NONCE_FLAG,
   );
+  return unforcible.length >= quorum || hasFinalKeyState(claims, quorum);
+}
+
+/**
+ * Reports whether f + 1 of a quorum of `claims` are the largest, so that the f others cannot change the selected state.
+ * Any other quorum may consist of faulty members and ones from which the provider withholds its log.
+ */
+function hasFinalKeyState(claims: MemberClaim[], quorum: number): boolean {
+  const isLargest = (claim: MemberClaim) =>
+    claims.every(
+      (other) =>
+        claim.version >= other.version && claim.registrationVersion >= other.registrationVersion && claim.writeNonce >= other.writeNonce,
+    );
+  const largest = claims.filter((claim) => !claim.isTombstone && isLargest(claim));
+  const holderCount = largest.filter((claim) => claim.hasOperation).length;
+  return claims.length >= quorum && (holderCount || largest.length) > quorum >> 1;
 }
 
 /** Ends the round of the deletion with `deletionId`, also one without a response. */
