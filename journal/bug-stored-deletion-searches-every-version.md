@@ -8,7 +8,9 @@
 
 **Fix.** A copy without a caller can replace only the holder of the deletion's version, or that holder's chain, so the search ends there. The Go client searches 16 keys at once, and no version that the record holds.
 
-**Still open.** Each version of that chain is fetched. Behind a chain of 100 pipelined puts, the deletion now fails after 1.6 s and 263 requests, against 0.3 s and 5 in 0.4.0. A later holder's `chain_depth` could skip them, but no rule verifies it.
+A later change skips the chain if the key's version is below 262,144. Every unconditional copy has a higher one, so none has applied. `TestStoredDeletionOfAKeyBelowEveryCopySearchesNoChain` shows it.
+
+**Still open** for a key that has had a forced deletion before. A bound relative to the known version is unsound, because members that lack the earlier deletion let a copy lie just above it. Each version of that chain is fetched. Behind a chain of 100 pipelined puts, the deletion now fails after 1.6 s and 263 requests, against 0.3 s and 5 in 0.4.0. A later holder's `chain_depth` could skip them, but no rule verifies it.
 
 **Cost.** An inspection has up to 272 requests in flight.
 

@@ -116,6 +116,4 @@ Around the first pair the machine was busy: the imports of both clients also too
 | A copy without a limit that no member has, after two other writes | Only a tombstone at or above V ends it. Offering it unasked would delete a later write, and forgetting it would expose the client's next put. So it waits for a caller that is about to replace the record anyway |
 | A blocked store forces nothing | An unstored copy is the cause of three of the nine bugs |
 | A backup from before the copy can cancel the deletion | It has the same bytes as a store that never forced. It does search the versions that such a copy could hold |
-| A conditional deletion behind an unresolved write of its own client is not forced | Open, and no fix was tried. Only the provider's answer resolves that write, on which the condition depends. The members' state could often decide it. `TestConditionalDeletionIsForcedBehindARefusedPut` is the expected failure |
-| With one silent member, a client forces 16 deletions a second | Open, and no fix was tried. Each first query waits 1 s for that member while it holds a slot, because the first 2f + 1 claims may be low. `TestQueryIsDecidedWithoutASilentMember` is the expected failure |
 | Entry format 1 | Its clients cannot decode a forced entry. `tallyrod upgrade` ends that |

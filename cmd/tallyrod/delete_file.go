@@ -38,7 +38,7 @@ type bulkDeletion struct {
 	allowsMissing bool
 	// signers, unless it is nil, has each key's expected signer, and keeps a record of another one. The client then needs the fallback to the aggregators.
 	signers map[string]protocol.PublicKey
-	// isConditional keeps the records that another key writes after their read. Such a deletion is not forced behind the client's own pending write.
+	// isConditional keeps the records that another key writes after their read.
 	isConditional bool
 	keyCount      int
 	// earlierWrites has each key's last write in the outbox at the start that has not failed.

@@ -74,6 +74,7 @@
 //     caller, a copy is signed or offered only directly after the members have shown a version that the call knew, or an earlier write of the
 //     client. One without a limit is also offered over a tombstone, and while the caller of a later unconditional write waits.
 //  13. Order. The commit of a first copy keeps the key's earlier writes from getting another version, and its earlier unsigned calls fail.
+//     That of a conditional deletion also stops the pending writes above the expected version, so the log decides which of them has the next one.
 //     Later puts and conditional deletions wait unsigned, and no later write is sent, until a confirmed read has ended the copy.
 //     A later unconditional deletion is forced meanwhile, with a higher version.
 //  14. Outcome. A deletion with a copy stays pending, and cannot be canceled. A confirmed read ends the copy if it shows the holder of its version,

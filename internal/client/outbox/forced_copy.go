@@ -184,7 +184,14 @@ func (o *Outbox) newCopy(f *forcing, state *protocol.KeyState) *protocol.Write {
 func (f *forcing) mayForceCondition(claimedVersion, expected uint64) bool {
 	queue := f.queue
 	return claimedVersion == expected && queue.version <= expected && (f.getCopy() != nil || queue.findUnresolvedCopy() == nil) &&
-		(f.write != nil || (len(queue.pending) == 0 && queue.waiting[0] == f.task))
+		(f.write != nil || !slices.ContainsFunc(queue.pending, func(earlier *write) bool { return earlier.blocksConditionalCopy(expected) }))
+}
+
+// blocksConditionalCopy reports whether a later deletion of expectedVersion must not take the next version from the pending write.
+// That could then apply above the deletion, or is a deletion that the members are to enforce.
+func (w *write) blocksConditionalCopy(expectedVersion uint64) bool {
+	return w.KnownVersion > expectedVersion || (!w.IsQueued && w.Write.Version > expectedVersion+1) ||
+		(w.forcing != nil && !w.forcing.isRemoved && !w.forcing.isIdle)
 }
 
 // selectLimit returns the MaxChainStart of an unconditional copy. One without a limit
@@ -272,6 +279,11 @@ func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion u
 	if t := f.task; f.write == nil {
 		for queue.waiting[0] != t {
 			o.failTask(queue.waiting[0], fmt.Errorf("key %q was not written, because a later deletion of it is forced: %w", queue.key, clienterror.ErrUnavailable))
+		}
+		for _, earlier := range slices.Clone(queue.pending) {
+			if t.IsConditional && earlier.Write.Version > t.ExpectedVersion { // The deletion competes with it for the next version.
+				o.stopWrite(earlier, fmt.Errorf("%w: a later deletion of key %q expects version %d, and is forced", clienterror.ErrConflict, queue.key, t.ExpectedVersion))
+			}
 		}
 		o.createWrite(t)
 		f.write.Write.RegistrationVersion, f.write.IsForcedOnly = signed.RegistrationVersion, !t.IsConditional

@@ -73,7 +73,7 @@ func (h *forcingHarness) storeCopy() {
 }
 
 func (h *forcingHarness) answerRound(round outbox.ForceRound) {
-	answer, written := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: 3, VersionSkip: 100}, h.log[round.Key]
+	answer, written := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: 3, VersionSkip: h.config.MinVersionSkip}, h.log[round.Key]
 	response := protocol.ForceResponse{KeyState: protocol.KeyState{Version: uint64(len(written)), WriteNonce: h.config.Log.Binding.Nonce}}
 	if response.Version > 0 {
 		response.IsTombstone, response.IsAcknowledged = written[len(written)-1].ValueHash.IsZero(), round.Copy != nil && (h.isCopyValid(round.Copy) || (h.keepsVoidCopies && slices.Contains(h.offered, *round.Copy)))

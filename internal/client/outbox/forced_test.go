@@ -9,7 +9,6 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
-	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -134,29 +133,109 @@ func TestStoredDeletionFailsWithoutSearchingEveryVersion(t *testing.T) {
 	h.expectState(id, outbox.Failed)
 }
 
-// Only an answer of the provider resolves the put, and the condition is evaluated after it.
-func TestConditionalDeletionIsForcedBehindARefusedPut(t *testing.T) {
-	h := newForcingHarness(t)
-	h.isBlocked = true
-	h.put("key", "refused")
+// submitConditionalDeletion starts a call that deletes "key" if it has expectedVersion.
+func (h *forcingHarness) submitConditionalDeletion(expectedVersion uint64) outbox.CallID {
 	deletion := h.newPut("key", "deleted")
-	deletion.IsConditional, deletion.ExpectedVersion = true, 1
-	h.submit(deletion)
-	var err error
-	if h.forceFor(10 * time.Second); len(h.offered) == 0 {
-		err = errors.New("the members have no copy of the deletion")
-	}
-	testutil.ExpectFailure(t, err)
+	deletion.IsConditional, deletion.ExpectedVersion = true, expectedVersion
+	return h.submit(deletion)
 }
 
-// A query waits for a silent member, while it holds one of the slots.
-func TestQueryIsDecidedWithoutASilentMember(t *testing.T) {
-	response := protocol.ForceResponse{KeyState: protocol.KeyState{Version: 1, WriteNonce: format2Nonce}}
-	var err error
-	if !new(outbox.ForceRound).IsDecided([]protocol.ForceResponse{response, response, response}, 3) {
-		err = errors.New("the round waits for the fourth member")
+// The provider keeps the put, and applies it before or after the copy.
+func TestConditionalDeletionIsForcedBehindARefusedPut(t *testing.T) {
+	for _, isPutApplied := range []bool{false, true} {
+		h := newForcingHarness(t)
+		h.isBlocked = true
+		first, second := h.put("key", "refused").Write.OperationID, h.put("key", "queued").Write.OperationID
+		call := h.submitConditionalDeletion(1)
+		h.forceFor(4 * time.Second)
+		h.expectEqual("a copy is offered", len(h.offered) > 0, true)
+		h.expectState(first, outbox.Withdrawn)
+		h.expectState(second, outbox.Failed)
+		if h.isBlocked = false; isPutApplied {
+			h.replayReceived()
+			h.expectError(h.finishCall(call)[0].Err, clienterror.ErrConflict)
+			h.expectState(first, outbox.Receipted)
+			h.expectEntries("[first refused]")
+		} else {
+			h.expectEntries("[first deleted]")
+			h.expectError(h.finishCall(call)[0].Err, nil)
+			h.expectState(first, outbox.Failed)
+		}
 	}
-	testutil.ExpectFailure(t, err)
+}
+
+// The provider never says that the put has its version, or that another client's write has.
+func TestConditionalDeletionIsForcedOverTheVersionOfAPendingPut(t *testing.T) {
+	for _, value := range []string{"kept", "other"} {
+		h := newForcingHarness(t)
+		h.isBlocked = true
+		h.put("key", "kept")
+		if value == "other" {
+			h.writeAsOtherClient("key", value)
+		}
+		h.replayReceived()
+		call := h.submitConditionalDeletion(2)
+		h.forceFor(4 * time.Second)
+		h.expectEntries("[first " + value + " deleted]")
+		h.isBlocked = false
+		h.expectError(h.finishCall(call)[0].Err, nil)
+	}
+}
+
+func TestConditionalDeletionIsForcedBehindAnUnsignedPut(t *testing.T) {
+	h := newForcingHarness(t)
+	put := h.submit(h.newPut("key", "unsigned"))
+	h.submitConditionalDeletion(1)
+	h.forceFor(4 * time.Second)
+	h.expectError(h.finishCall(put)[0].Err, clienterror.ErrUnavailable)
+	h.expectEntries("[first deleted]")
+}
+
+// The members lack version 2, which only a private branch has. The put could apply above a deletion that takes it.
+func TestConditionalDeletionIsNotForcedBelowASentPut(t *testing.T) {
+	h := newForcingHarness(t)
+	h.handle(outbox.VersionRead{Key: "key", Version: 2})
+	h.isBlocked = true
+	h.put("key", "kept")
+	h.restart()
+	h.submitConditionalDeletion(1)
+	h.forceFor(10 * time.Second)
+	h.expectEntries("[first]")
+}
+
+func TestConditionalDeletionStopsNoEarlierDeletion(t *testing.T) {
+	h := newForcingHarness(t)
+	call, id := h.startDeletion(true)
+	h.endCall(call)
+	h.submitConditionalDeletion(1)
+	h.now += h.config.ForceDelay
+	h.answerRound(h.handle(outbox.PollForcing{}).Rounds[1])
+	h.commit()
+	h.expectState(id, outbox.Pending)
+}
+
+// A query that waits for a silent member holds one of the slots.
+func TestQueryIsDecidedWithoutASilentMember(t *testing.T) {
+	newResponse := func(version, registrationVersion uint64, hasOperation bool) protocol.ForceResponse {
+		return protocol.ForceResponse{KeyState: protocol.KeyState{Version: version, RegistrationVersion: registrationVersion, WriteNonce: format2Nonce}, HasOperation: hasOperation}
+	}
+	current, lagging, holder := newResponse(2, 1, false), newResponse(1, 1, false), newResponse(2, 1, true)
+	for name, test := range map[string]struct {
+		responses []protocol.ForceResponse
+		isDecided bool
+	}{
+		"equal claims":           {[]protocol.ForceResponse{current, current, current}, true},
+		"one lagging member":     {[]protocol.ForceResponse{current, lagging, current}, true},
+		"two holders":            {[]protocol.ForceResponse{holder, current, holder}, true},
+		"no quorum":              {[]protocol.ForceResponse{current, current}, false},
+		"two lagging members":    {[]protocol.ForceResponse{lagging, current, lagging}, false},
+		"one later registration": {[]protocol.ForceResponse{current, current, newResponse(2, 2, false)}, false},
+		"one holder":             {[]protocol.ForceResponse{current, holder, current}, false},
+	} {
+		if isDecided := new(outbox.ForceRound).IsDecided(test.responses, 3); isDecided != test.isDecided {
+			t.Errorf("%s: IsDecided returns %t; expected %t", name, isDecided, test.isDecided)
+		}
+	}
 }
 
 func TestForcingOutlastsAFailureOfTheSigner(t *testing.T) {

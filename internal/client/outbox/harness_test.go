@@ -43,6 +43,7 @@ func newHarness(t *testing.T) *harness {
 		config:   outbox.Config{Limits: outbox.DefaultLimits(), Log: newLog(0, false), Signer: protocol.PublicKey{1}, IsOwner: true, HasStore: true},
 		contents: map[protocol.Hash]string{{}: "deleted"}, maxRequestBytes: protocol.MaxValueBytes,
 	}
+	h.config.MinVersionSkip = 100
 	h.onEffects = func(effects *outbox.Effects) { h.woken = append(h.woken, effects.Woken...) }
 	h.restart()
 	return h

@@ -229,10 +229,12 @@ func newConflictError(key string, version uint64) error {
 
 // searchCopyVersions removes the leading CopyVersions of stopped that h covers.
 func (o *Outbox) searchCopyVersions(stopped *write, h *history) {
+	// The last holder of a search is the key's record, whose version shows whether any copy can have applied.
+	mayHaveCopy := stopped.Write.Tombstone && (len(h.searchedVersions) == 0 || len(h.holders) == 0 || h.holders[len(h.holders)-1].Write.Version >= o.config.MinVersionSkip)
 	for versions := &stopped.CopyVersions; !versions.isEmpty() && (h.hasHolder(versions.First) || h.isMissing(versions.First)); versions.removeUpTo(versions.First) {
 		stopped.HasMissingHolder = stopped.HasMissingHolder || h.isMissing(versions.First)
 		holder := h.findHolder(versions.First)
-		if versions.First = max(versions.First, holder.GetVersion()); holder != nil && holder.ChainDepth > 0 && holder.Version <= stopped.Write.Version+holder.ChainDepth && stopped.Write.Tombstone {
+		if versions.First = max(versions.First, holder.GetVersion()); holder != nil && holder.ChainDepth > 0 && holder.Version <= stopped.Write.Version+holder.ChainDepth && mayHaveCopy {
 			versions.Last = max(versions.Last, min(holder.Version+o.config.MaxSearchedVersions, wire.MaxUint)) // A copy may have replaced the end of this chain.
 		}
 		o.markDirty(stopped)

@@ -41,7 +41,7 @@ func TestForcingOutboxMatchesItsModel(t *testing.T) {
 
 // Each of these seeds has found a bug.
 func TestForcingRegressionSeeds(t *testing.T) {
-	for _, seed := range []uint64{26458, 39751, 43454, 1012761} {
+	for _, seed := range []uint64{4566, 13614, 26458, 39751, 43454, 72177, 85156, 1012761} {
 		checkForcingSeed(t, seed)
 	}
 }
@@ -114,14 +114,15 @@ func (m *model) startRound(round outbox.ForceRound) {
 	}
 	m.rounds = append(m.rounds, func() {
 		// A small skip lets ordinary writes reach the version of a copy.
-		answer := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: modelQuorum, VersionSkip: 12 + m.random.Uint64N(8)}
+		answer := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: modelQuorum, VersionSkip: m.limits.MinVersionSkip + m.random.Uint64N(8)}
 		shownVersion, isTombstone := m.getVersion(round.Key), m.getRecord(round.Key) != nil && m.getRecord(round.Key).Tombstone
+		highestVersion := shownVersion
 		if generation == m.generation {
 			answer.Responses, shownVersion = m.answerRound(&round)
 		}
 		m.rounds = append(m.rounds, func() {
 			m.tracef("the members answer %d about version %d: %+v", deletion.number, round.Version, listKeyVersions(answer.Responses))
-			if deletion.shownVersion = shownVersion; m.isRunning(deletion) {
+			if deletion.shownVersion, deletion.highestShownVersion = shownVersion, highestVersion; m.isRunning(deletion) {
 				for _, follower := range m.operations[deletion.number:] { // The later writes replace the deletion, whatever that replaces.
 					if follower.Key == round.Key {
 						follower.lastVersion = m.getVersion(round.Key)
@@ -207,6 +208,10 @@ func (m *model) checkOffer(deletion *operation, forced *protocol.Write) {
 		return
 	}
 	shown := &m.log[deletion.Key][deletion.shownVersion-1]
+	// The client's own write has replaced the record that a lagging member shows.
+	if latest := &m.log[deletion.Key][min(deletion.highestShownVersion, m.getVersion(deletion.Key))-1]; latest.IsForced && m.findOperation(latest.OperationID) != nil {
+		shown = latest
+	}
 	isHarmless := forced.MaxChainStart == 0 && (shown.Tombstone || deletion.wasRecordExpendable)
 	m.requiref(shown.Version <= deletion.lastVersion || m.findOperation(shown.OperationID) != nil || isHarmless || !m.isCopyValid(forced, shown),
 		"the copy of %d is offered over version %d, which another client wrote after its call", deletion.number, shown.Version)

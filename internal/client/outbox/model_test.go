@@ -155,8 +155,8 @@ type operation struct {
 	lowestRestoredVersion uint64
 	// shownVersion is the lowest version that an honest member showed in the latest answer about it. wasRecordExpendable
 	// says that the record was then a tombstone, or that the caller of a later unconditional write was waiting.
-	shownVersion        uint64
-	wasRecordExpendable bool
+	shownVersion, highestShownVersion uint64
+	wasRecordExpendable               bool
 	// precedesCopy says that a later deletion of its key has had a forced copy.
 	precedesCopy bool
 	// hadCopy says that the deletion itself has had one.
@@ -203,7 +203,7 @@ type model struct {
 
 func newModel(t *testing.T, seed uint64) *model {
 	m := &model{testDriver: newTestDriver(t), limits: outbox.DefaultLimits(), seed: seed, random: rand.New(rand.NewPCG(seed, 0))}
-	m.onEffects = m.recordEffects
+	m.onEffects, m.limits.MinVersionSkip = m.recordEffects, 12
 	for _, fault := range []*bool{&m.refusal, &m.forgery, &m.otherWriter, &m.rotation, &m.storeError, &m.pruning, &m.successor, &m.missingKey} {
 		*fault = m.random.IntN(3) == 0
 	}
@@ -567,7 +567,7 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 	case outbox.Superseded:
 		m.requiref(m.isOnBackup || !reported.isSavedInEarlierLog, "write %d is superseded, but an earlier log saved it", reported.number)
 		// Its ordinary signature is invalid, and its copy may still replace the record.
-		if status.HasForcedCopy && (reported.precedesCopy || m.hasOtherWrite(reported.Key) || status.Write.RegistrationVersion < m.getVersion(registrationKey)) {
+		if status.HasForcedCopy && m.mayAbandonCopy(reported, status) {
 			return
 		}
 		if prunedVersion := m.prunedVersions[reported.Key]; status.Write.Version > prunedVersion {
@@ -587,6 +587,16 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 		m.requiref(m.isOnBackup || firstPossibleVersion <= m.prunedVersions[reported.Key], "write %d is superseded, but its holder is retained", reported.number)
 	default:
 	}
+}
+
+func (m *model) mayAbandonCopy(deletion *operation, status *outbox.Status) bool {
+	// The members have shown a version below the client's own earlier write, which has left the store and holds the limit of the copy.
+	if written := m.log[deletion.Key]; status.Write.Version <= uint64(len(written)) {
+		if holder := m.findOperation(written[status.Write.Version-1].OperationID); holder != nil && holder.state == outbox.Saved && holder.number < deletion.number {
+			return true
+		}
+	}
+	return deletion.precedesCopy || m.hasOtherWrite(deletion.Key) || status.Write.RegistrationVersion < m.getVersion(registrationKey)
 }
 
 func (m *model) mayFail(failed *operation, status *outbox.Status) bool {

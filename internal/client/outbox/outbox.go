@@ -51,6 +51,8 @@ type Limits struct {
 	MaxForcingDelay time.Duration
 	// MaxOfferAge bounds the age of the answer on which such a deletion offers its copy.
 	MaxOfferAge time.Duration
+	// MinVersionSkip is a lower bound of ForceAnswered.VersionSkip, and so of the version of an unconditional copy.
+	MinVersionSkip uint64
 }
 
 // DefaultLimits returns the limits of the SDK.
@@ -60,7 +62,7 @@ func DefaultLimits() Limits {
 		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MaxSearchedVersions: 17, MinSplitBytes: 256 << 10,
 		MaxChainWrites: 256, MaxChainRequests: 6, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 		ForceDelay: 3 * time.Second, MinForceDelay: time.Second, MaxForcingSlots: 16, MaxFinalRounds: 6, AcknowledgedPollInterval: time.Second,
-		MaxForcingDelay: 4 * time.Second, MaxOfferAge: 2 * time.Second,
+		MaxForcingDelay: 4 * time.Second, MaxOfferAge: 2 * time.Second, MinVersionSkip: protocol.MaxForcedSkip / 4,
 	}
 }
 

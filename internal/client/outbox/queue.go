@@ -125,10 +125,11 @@ func (q *keyQueue) needsSearch() bool {
 	return slices.ContainsFunc(q.stopped, func(stopped *write) bool { return !stopped.mayApply() }) || q.needsSearchForCopy()
 }
 
-// needsSearchForCopy reports whether a stopped write has a copy, or has a version that a copy may have skipped.
+// needsSearchForCopy reports whether a stopped write has a copy, or has a version that a copy may have skipped or that ends its chain.
 func (q *keyQueue) needsSearchForCopy() bool {
 	return slices.ContainsFunc(q.stopped, func(stopped *write) bool {
-		return stopped.ForcedCopy != nil || ((stopped.PrecedesForcedCopy || stopped.HasForcedCopy) && stopped.mayApply() && stopped.findHeldVersion(0) <= q.version)
+		mayMissHolder := stopped.PrecedesForcedCopy || stopped.HasForcedCopy || !stopped.ChainedVersions.isEmpty()
+		return stopped.ForcedCopy != nil || (mayMissHolder && stopped.mayApply() && stopped.findHeldVersion(0) <= q.version)
 	})
 }
 

@@ -153,7 +153,7 @@ func (e ReadFinished) apply(o *Outbox) {
 		found := inspection{
 			history: history{holders: holders[search.Key], searchedVersions: search.Versions, isConfirmed: true, isSaved: e.IsSaved},
 			record:  records[search.Key], registrationVersion: records[registrationKey].GetVersion(),
-			isRegistered: o.recordRegistration(registrationKey, records[registrationKey]),
+			isRegistered: o.recordRegistration(registrationKey, records[registrationKey]), signer: o.config.Signer,
 		}
 		o.recordSavedInPreviousLog(queue, e.SavedReceipts)
 		o.recordInspection(queue, &found, slices.Contains(read.busyQueues, queue))
@@ -176,17 +176,21 @@ type inspection struct {
 	// record is nil for a key that was never written.
 	record              *protocol.Write
 	registrationVersion uint64
-	// isRegistered says that the registration names the signer.
+	// isRegistered says that the registration names signer, which is that of the outbox.
 	isRegistered bool
+	signer       protocol.PublicKey
 }
 
-// isRevoked reports whether the registration of own has changed before its version was taken.
+// isRevoked reports whether the registration excludes own, and its version was not taken before.
 func (i *inspection) isRevoked(own *write) bool {
-	return i.record.GetVersion() < own.Write.Version && i.hasLaterRegistration(own)
+	return i.record.GetVersion() < own.Write.Version && i.excludesWrite(own)
 }
 
-func (i *inspection) hasLaterRegistration(own *write) bool {
-	return own.Write.RegistrationVersion > 0 && i.registrationVersion > own.Write.RegistrationVersion
+// excludesWrite reports whether the registration is later than that of own, or names another signer.
+// A forced deletion takes its registration version from the members, whose claims name no signer.
+func (i *inspection) excludesWrite(own *write) bool {
+	version := own.Write.RegistrationVersion
+	return version > 0 && (i.registrationVersion > version || (i.registrationVersion == version && (own.Write.Signer == i.signer) != i.isRegistered))
 }
 
 func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRefusal bool) {
@@ -203,7 +207,7 @@ func (o *Outbox) recordInspection(queue *keyQueue, found *inspection, examinesRe
 	o.recordHistory(queue, found.history)
 	o.recordVersion(queue.key, found.record.GetVersion())
 	for _, own := range queue.listUnresolved() {
-		if found.record.GetVersion() < own.ChainedVersions.First && (found.hasLaterRegistration(own) || o.isForEarlierLog(own)) {
+		if found.record.GetVersion() < own.ChainedVersions.First && (found.excludesWrite(own) || o.isForEarlierLog(own)) {
 			o.clearChainedVersions(own)
 		}
 		o.examineCopy(own, found)

@@ -9,10 +9,19 @@ import (
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-// A copy of the deletion could have replaced any write of the chain that starts at its version.
+func TestStoredDeletionOfAKeyBelowEveryCopySearchesNoChain(t *testing.T) {
+	testutil.RequireNoError(t, checkSearchBehindLongChain(t, outbox.DefaultLimits().MinVersionSkip))
+}
+
+// The key's version is as high as a copy's, so a copy of the deletion could have replaced any write of the chain that starts at its version.
 func TestStoredDeletionFailsWithoutSearchingALongChain(t *testing.T) {
+	testutil.ExpectFailure(t, checkSearchBehindLongChain(t, 100))
+}
+
+func checkSearchBehindLongChain(t *testing.T, minVersionSkip uint64) error {
 	const chainLength, maxRequestCount = 100, 10
 	h := newForcingHarness(t)
+	h.config.MinVersionSkip = minVersionSkip
 	call, id := h.startDeletion(true)
 	h.endCall(call)
 	h.restart()
@@ -32,9 +41,8 @@ func TestStoredDeletionFailsWithoutSearchingALongChain(t *testing.T) {
 		h.commit()
 	}
 	h.expectState(id, outbox.Failed)
-	var err error
 	if fetchCount > maxRequestCount {
-		err = fmt.Errorf("%d inspections fetched %d holders; expected at most %d", requestCount, fetchCount, maxRequestCount)
+		return fmt.Errorf("%d inspections fetched %d holders; expected at most %d", requestCount, fetchCount, maxRequestCount)
 	}
-	testutil.ExpectFailure(t, err)
+	return nil
 }

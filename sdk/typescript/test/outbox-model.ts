@@ -333,8 +333,10 @@ export class Model {
       if (!operation) continue;
       this.#check(!operation.isCanceled, `${name} is applied although its call was canceled`);
       this.#check(!operation.isRefused, `${name} is applied although its call was refused`);
+      const expectedVersion = operation.expectedVersion ?? records[index - 1]?.version ?? 0;
       this.#check(
-        getPreviousVersion(write) === (operation.expectedVersion ?? records[index - 1]?.version ?? 0),
+        getPreviousVersion(write) === expectedVersion ||
+          (getPreviousVersion(write) < expectedVersion && this.#followsRefusedPut(operation)),
         `${name} ignores its condition`,
       );
       for (const earlier of records.slice(0, index)) {
@@ -350,6 +352,15 @@ export class Model {
         this.#check(!isUnseen || isConcurrent, `${name} replaces a version that another client wrote after its call`);
       }
     }
+  }
+
+  /** A deletion takes the version of a put that it expects, if that is withdrawn for lack of space. */
+  #followsRefusedPut(deletion: Operation): boolean {
+    const isRefusedPut = ({ key, value, valueHash }: Operation) =>
+      key === deletion.key &&
+      (value?.length ?? 0) > MAX_VALUE_BYTES &&
+      !this.provider.listRecords(key).some((record) => record.valueHash === valueHash);
+    return this.provider.hasLowDisks && !deletion.value && this.#operations.slice(0, this.#operations.indexOf(deletion)).some(isRefusedPut);
   }
 
   #recordCopies(changes: Changes): Changes {

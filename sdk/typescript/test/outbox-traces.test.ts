@@ -277,6 +277,7 @@ class TraceDriver {
       acknowledgedPollIntervalMs: config.getNumber("acknowledgedPollInterval"),
       maxForcingDelayMs: config.getNumber("maxForcingDelay"),
       maxOfferAgeMs: config.getNumber("maxOfferAge"),
+      minVersionSkip: config.getNumber("minVersionSkip"),
       forcesDeletions: config.hasField("forcesDeletions"),
       logId: config.getStruct("log").getText("id", 32),
       logBinding: parseBinding(config.getStruct("log")),

@@ -4,7 +4,7 @@ import type { Scope } from "../concurrency/scope.js";
 import { TallyrodError } from "../errors.js";
 import { bytesToHex, generateRandomHex, type Hex, hexToBytes } from "../protocol/bytes.js";
 import { hashHex } from "../protocol/hash.js";
-import { describeVersion, hashWrite, type Write } from "../protocol/write.js";
+import { describeVersion, hashWrite, MAX_FORCED_SKIP, type Write } from "../protocol/write.js";
 import { signWrite } from "../signer.js";
 import { StoreError } from "../store/store-error.js";
 import type { Changes } from "../store/store.js";
@@ -121,6 +121,7 @@ export class OutboxStore {
       acknowledgedPollIntervalMs: 1000,
       maxForcingDelayMs: 4000,
       maxOfferAgeMs: 2000,
+      minVersionSkip: MAX_FORCED_SKIP / 4,
       forcesDeletions: true,
       logId: "",
       logBinding: undefined,

@@ -168,7 +168,7 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
     // Such a copy would not make an earlier one void.
     const followsWrite =
       (!previous && listUnresolvedCopies(queue).length > 0) ||
-      (!own && (queue.pendingWrites.length > 0 || queue.waitingTasks[0] !== caller));
+      (!own && queue.pendingWrites.some((earlier) => blocksConditionalCopy(earlier, expectedVersion)));
     if (state.version !== expectedVersion || queue.version > expectedVersion || followsWrite) return undefined;
     return createCopy(expectedVersion + 1, expectedVersion + 1); // It skips no version, so it replaces only the expected one.
   }
@@ -177,6 +177,18 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
   if (own && current && (hasUnlimitedCopy(own) || (own.isForcedOnly && isRunning && hasOffered))) return createCopy(version, 0);
   const limit = own ? raiseLimit(own, current?.maxChainStart ?? 0, isRunning, state) : state.version + 1;
   return createCopy(version, Math.min(limit, version - 1));
+}
+
+/**
+ * Reports whether a later deletion of `expectedVersion` must not take the next version from a pending write.
+ * That could then apply above the deletion, or is a deletion that the members are to enforce.
+ */
+function blocksConditionalCopy({ knownVersion, isQueued, write, forcing }: OwnWrite, expectedVersion: number): boolean {
+  return (
+    knownVersion > expectedVersion ||
+    (!isQueued && write.version > expectedVersion + 1) ||
+    (!!forcing && !forcing.isRemoved && !forcing.isIdle)
+  );
 }
 
 /** Reports whether the record in `state` is none that another client may have written after the call of `own`. */
@@ -220,6 +232,9 @@ function recordCopy(outbox: Outbox, forcing: Forcing, signed: Write, claimedVers
   let own = forcing.ownWrite;
   if (!own && task) {
     failEarlierTasks(outbox, task);
+    // A conditional deletion competes with these for the next version.
+    for (const earlier of queue.pendingWrites.filter(({ write }) => write.version > (task.expectedVersion ?? Infinity)))
+      stopWrite(outbox, earlier, createConflictError(earlier.write));
     own = createWrite(outbox, task);
     own.write = { ...own.write, registrationVersion: signed.registrationVersion };
     own.isForcedOnly = own.isUnconditional;

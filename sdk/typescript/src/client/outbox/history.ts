@@ -192,6 +192,9 @@ export function recordTakenVersion(outbox: Outbox, queue: KeyQueue, version: num
 
 /** Removes the leading `copyVersions` of `stopped` that `history` covers. */
 export function searchCopyVersions(outbox: Outbox, stopped: OwnWrite, history: KeyHistory): void {
+  // The last holder of a search is the key's record, whose version shows whether any copy can have applied.
+  const record = history.searchedVersions.length > 0 ? history.holders.at(-1)?.write : undefined;
+  const mayHaveCopy = stopped.write.tombstone && (record?.version ?? Infinity) >= outbox.minVersionSkip;
   while (stopped.copyVersions) {
     const [version] = stopped.copyVersions;
     const holder = findHolder(history, version);
@@ -199,7 +202,7 @@ export function searchCopyVersions(outbox: Outbox, stopped: OwnWrite, history: K
     else if (!holder) return;
     let [, last] = stopped.copyVersions;
     // A copy may have replaced the end of this chain.
-    if (stopped.write.tombstone && holder?.chainDepth && holder.version <= stopped.write.version + holder.chainDepth)
+    if (mayHaveCopy && holder?.chainDepth && holder.version <= stopped.write.version + holder.chainDepth)
       last = Math.max(last, Math.min(holder.version + outbox.maxSearchedVersions, Number.MAX_SAFE_INTEGER));
     stopped.copyVersions = removeVersions([version, last], holder?.version ?? version);
     outbox.dirtyWrites.add(stopped);

@@ -120,12 +120,14 @@ export function needsSearch(queue: KeyQueue): boolean {
   return queue.stoppedWrites.some((stopped) => !mayApply(stopped)) || needsSearchForCopy(queue);
 }
 
-/** Reports whether a stopped write has a copy, or has a version that a copy may have skipped. */
+/** Reports whether a stopped write has a copy, or has a version that a copy may have skipped or that ends its chain. */
 export function needsSearchForCopy({ stoppedWrites, version }: KeyQueue): boolean {
   return stoppedWrites.some(
     (stopped) =>
       stopped.forcedCopy ??
-      ((!!stopped.precedesForcedCopy || stopped.hasForcedCopy) && mayApply(stopped) && findHeldVersion(stopped, 0) <= version),
+      ((!!stopped.precedesForcedCopy || !!stopped.hasForcedCopy || !!stopped.chainedVersions) &&
+        mayApply(stopped) &&
+        findHeldVersion(stopped, 0) <= version),
   );
 }
 

@@ -43,8 +43,9 @@ export interface Inspection extends KeyHistory {
   record: Write | undefined;
   version: number;
   registrationVersion: number;
-  /** Says that the registration names the signer. */
+  /** Says that the registration names `signerKey`, which is that of the outbox. */
   isRegistered: boolean;
+  signerKey: Outbox["signerKey"];
 }
 
 function getRequest({ runningRequest }: OutboxCall): OutboxRequest {
@@ -199,6 +200,7 @@ export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], 
       version: getVersion(key),
       registrationVersion: getVersion(registrationKey),
       isRegistered: isRegistered(registrationKey),
+      signerKey: outbox.signerKey,
     });
   }
   if (read.kind === "inspect" && read.busyQueues.length === 0) {
@@ -210,11 +212,16 @@ export function finishRead(outbox: Outbox, call: OutboxCall, holders: Holder[], 
 
 /** Reports whether the registration of a write has changed before its version was taken. */
 function isRevoked(found: Inspection, own: OwnWrite): boolean {
-  return found.version < own.write.version && hasLaterRegistration(found, own);
+  return found.version < own.write.version && excludesWrite(found, own);
 }
 
-function hasLaterRegistration(found: Inspection, { write }: OwnWrite): boolean {
-  return write.registrationVersion > 0 && found.registrationVersion > write.registrationVersion;
+/**
+ * Reports whether the registration is later than that of the write, or names another signer.
+ * A forced deletion takes its registration version from the members, whose claims name no signer.
+ */
+function excludesWrite(found: Inspection, { write: { registrationVersion: version, signer } }: OwnWrite): boolean {
+  const namesAnotherSigner = (signer === found.signerKey) !== found.isRegistered;
+  return version > 0 && (found.registrationVersion > version || (found.registrationVersion === version && namesAnotherSigner));
 }
 
 function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: boolean, found: Inspection): void {
@@ -233,7 +240,7 @@ function recordInspection(outbox: Outbox, queue: KeyQueue, examinesRefusal: bool
   recordHistory(outbox, queue, found);
   recordVersion(outbox, queue.key, found.version);
   for (const own of listUnresolved(queue)) {
-    if (found.version < (own.chainedVersions?.[0] ?? 0) && (hasLaterRegistration(found, own) || isForEarlierLog(outbox, own)))
+    if (found.version < (own.chainedVersions?.[0] ?? 0) && (excludesWrite(found, own) || isForEarlierLog(outbox, own)))
       clearChainedVersions(outbox, own);
     examineCopy(outbox, own, found);
   }
