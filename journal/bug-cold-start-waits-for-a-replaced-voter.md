@@ -20,6 +20,6 @@ Such a round counts as a cold start even if only one voter has restarted. The te
 | Excuse any minority after a timeout | Needs no operator, and signs no second log. But a slow voter with the only current disk would be abandoned, and a leader behind a partition could split the members |
 | Take the configured voters as the membership | Also covers a replaced majority. Replicas with different files would form different clusters, and the Raft log may hold unapplied changes. Not built |
 
-**Remaining.** Backups whose voters are mostly replaced need those again, or a migration.
+Backups whose voters are mostly replaced have [a rule of their own](bug-backups-of-replaced-voters.md).
 
 **Tests.** `TestColdStartDoesNotWaitForAReplacedVoter`, and `replace_server` in `TestRestoreAfterProcedure`. The simulator never removes a replica for good, so it runs the rule only where a demoted voter is down.

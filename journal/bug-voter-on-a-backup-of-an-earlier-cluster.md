@@ -8,6 +8,6 @@
 
 **Fix.** A voter finds its history abandoned if every configured voter has answered, and they are the voters of the other cluster but not of its own. The existing rule then deletes its store, if a voter serves or one of the other cluster has a store at least as large. Otherwise its message names the disks to empty.
 
-**Remaining.** With `signs_unconfirmed`, the aggregators may lack signed entries, so nothing is deleted and the voter still waits.
+With `signs_unconfirmed`, the aggregators may lack signed entries, so the size of a store proves nothing. At first such a voter still waited for ever. It now finds its history abandoned once the other cluster has a leader, and deletes its store only when a voter serves. Without a leader its message names newer disks or a migration, and never the emptying of a disk.
 
 **Tests.** `TestVoterOnABackupOfAnEarlierClusterRecovers`, and the procedure `replace_server_and_start_from_empty_disks` of `TestRestoreAfterProcedure`.

@@ -1,7 +1,7 @@
 # What a restore of the voters cannot do
 
 `TestRestoreAfterProcedure -all-procedures` takes a backup, runs one of 12 procedures and restores the voters, under a load that overwrites small and large values.
-On 3 shared cores, service resumed after 1.1 to 6.1 s in 11 of them. After four rebuilt aggregators, `status` named a migration in that time, and the migration kept every confirmed write. `TestRestoreAfterRotation` covers a key rotation, without load. A restore across an upgrade needs an earlier program, so it was checked only by the script that found the bug.
+On 3 shared cores, service resumed after 1.1 to 6.1 s in 11 of them. After four rebuilt aggregators, `status` named a migration in that time, and the migration kept every confirmed write. `TestRestoreAfterRotation` covers a key rotation, without load. `replace_2_servers` was added later. A restore across an upgrade needs an earlier program, so it is `TestLoadedClusterUpgradesAndRestoresItsVoters`, which runs beside the upgrade test.
 The runbook's remedies for a replaced majority and for larger abandoned stores were each followed once on real processes.
 
 ## An honest provider can be `unverified`

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"flag"
 	"fmt"
 	"maps"
@@ -51,25 +52,36 @@ func (l *overwritingLoad) overwriteKey(ctx context.Context, writer *client.Clien
 type restoreTrial struct {
 	*ownerCluster
 	load overwritingLoad
-	// voters are the servers of the devnet that still vote, and addedVoter is the successor of another one, or nil.
-	voters       []*deployment.Node
-	addedVoter   *addedNode
-	addedProcess *backgroundProcess
-	// keepsAddedDisk says that the restore leaves addedVoter running.
+	// voters are the servers of the devnet that still vote, and addedVoters the successors of the others.
+	voters      []*deployment.Node
+	addedVoters []*addedVoter
+	// keepsAddedDisk says that the restore leaves addedVoters running.
 	keepsAddedDisk bool
+}
+
+type addedVoter struct {
+	addedNode
+	process *backgroundProcess
 }
 
 // restoreProcedure is what happens between a backup of the voters and their restore.
 type restoreProcedure struct {
 	prepare, run func(*restoreTrial)
 	groupCount   int
-	// needsMigration says that no member has the entries after the backup, or that most voters of the backup are gone.
+	// startCluster, if set, replaces the devnet of the current program.
+	startCluster func(*testing.T) *ownerCluster
+	// needsMigration says that no member has the entries after the backup.
 	needsMigration bool
 }
 
 func listRestoreProcedures() map[string]restoreProcedure {
 	procedures := map[string]restoreProcedure{
 		"replace_server": {run: (*restoreTrial).replaceServer},
+		"replace_2_servers": {run: func(r *restoreTrial) {
+			r.replaceServer()
+			r.replaceServer()
+			r.removeReplacedPeers()
+		}},
 		"start_from_empty_disks": {run: func(r *restoreTrial) {
 			injectFault(r.T, r.cluster, devnet.Fault{Kind: devnet.FaultWipeDisk, Role: deployment.RoleServer, Count: len(r.voters)})
 			r.voters = r.voters[1:] // The first one keeps its disk, which has the new Raft history.
@@ -103,47 +115,71 @@ func listRestoreProcedures() map[string]restoreProcedure {
 	return procedures
 }
 
-func (r *restoreTrial) replaceServer() {
-	replaced := r.voters[0]
-	added := r.prepareNode("new-server")
-	r.voters, r.addedVoter = r.voters[1:], &added
-	for _, n := range r.cluster.ListNodes(deployment.RoleServer) {
-		editYAML(r.ownerCluster, n.ConfigPath(), n.ConfigPath(), func(config *server.Config) {
-			config.Peers, config.MembershipVersion = append(config.Peers, added.peer), 1
-			config.Voters[slices.Index(config.Voters, replaced.PublicKey)] = added.peer.PublicKey
+// editVoters edits the configuration of every current voter, and raises its membership version.
+func (r *restoreTrial) editVoters(edit func(*server.Config)) {
+	var paths []string
+	for _, n := range r.voters {
+		paths = append(paths, n.ConfigPath())
+	}
+	for _, added := range r.addedVoters {
+		paths = append(paths, r.getPath(added.name+".yaml"))
+	}
+	for _, path := range paths {
+		editYAML(r.ownerCluster, path, path, func(config *server.Config) {
+			config.MembershipVersion++
+			edit(config)
 		})
 	}
+}
+
+func (r *restoreTrial) replaceServer() {
+	replaced, index := r.voters[0], len(r.addedVoters)
+	added := &addedVoter{addedNode: r.prepareNode(fmt.Sprint("new-server-", index))}
+	r.editVoters(func(config *server.Config) {
+		config.Peers = append(config.Peers, added.peer)
+		config.Voters[slices.Index(config.Voters, replaced.PublicKey)] = added.peer.PublicKey
+	})
+	r.voters, r.addedVoters = r.voters[1:], append(r.addedVoters, added)
 	editYAML(r.ownerCluster, replaced.ConfigPath(), r.getPath(added.name+".yaml"), func(config *server.Config) { added.applyTo(&config.Config) })
 	r.stopNodes(replaced)
-	r.addedProcess = r.startProcess("server --config " + added.name + ".yaml")
+	added.process = r.startProcess("server --config " + added.name + ".yaml")
 	r.waitUntilReady(added.endpoint)
-	r.editNodeList(func(nodes *nodeList) { nodes.Servers[0] = added.endpoint })
+	testutil.WaitUntil(r.T, commandTimeout, added.name+" votes", func() bool {
+		var status struct{ Voters []protocol.PublicKey }
+		encoded, err := transport.Get(r.Context(), added.endpoint, server.StatusPath)
+		return err == nil && json.Unmarshal(encoded, &status) == nil && slices.Contains(status.Voters, added.peer.PublicKey)
+	})
+	r.editNodeList(func(nodes *nodeList) { nodes.Servers[index] = added.endpoint })
 	r.runCommand("configure nodes.yaml --config owner.yaml")
+}
+
+func (r *restoreTrial) removeReplacedPeers() {
+	r.editVoters(func(config *server.Config) {
+		config.Peers = slices.DeleteFunc(config.Peers, func(peer node.PeerConfig) bool { return !slices.Contains(config.Voters, peer.PublicKey) })
+	})
 }
 
 // replaceCluster replaces a server and starts all voters from empty disks, which gives them another cluster ID than their backups have.
 func (r *restoreTrial) replaceCluster() {
-	replacedKey := r.voters[0].PublicKey
 	r.replaceServer()
-	restartAll, configPaths := r.stopNodes(r.voters...), []string{r.getPath(r.addedVoter.name + ".yaml")}
+	restartAll := r.stopNodes(r.voters...)
 	for _, n := range r.voters {
 		r.expectNoError(os.RemoveAll(n.DataDirectory()))
-		configPaths = append(configPaths, n.ConfigPath())
 	}
-	for _, path := range configPaths {
-		editYAML(r.ownerCluster, path, path, func(config *server.Config) {
-			config.Peers = slices.DeleteFunc(config.Peers, func(peer node.PeerConfig) bool { return peer.PublicKey == replacedKey })
-		})
-	}
-	r.wipeAddedVoter()
+	r.removeReplacedPeers()
+	r.wipeAddedVoters()
 	restartAll()
 	r.keepsAddedDisk = true
 }
 
-func (r *restoreTrial) wipeAddedVoter() {
-	r.addedProcess.stopWith(syscall.SIGKILL)
-	r.expectNoError(os.RemoveAll(r.getPath(r.addedVoter.name + "-data")))
-	r.addedProcess = r.startProcess("server --config " + r.addedVoter.name + ".yaml")
+func (r *restoreTrial) wipeAddedVoters() {
+	for _, added := range r.addedVoters {
+		added.process.stopWith(syscall.SIGKILL)
+	}
+	for _, added := range r.addedVoters {
+		r.expectNoError(os.RemoveAll(r.getPath(added.name + "-data")))
+		added.process = r.startProcess("server --config " + added.name + ".yaml")
+	}
 }
 
 // replaceAggregators replaces the first one and then the others, whose replay then finds certificates of an unknown configuration.
@@ -198,7 +234,7 @@ func (r *restoreTrial) waitForConfirmedWrites() {
 	testutil.WaitUntil(r.T, commandTimeout, "writes are confirmed", func() bool { return r.load.count.Load() >= expectedCount })
 }
 
-// backUpVoters returns the function that starts the remaining voters from their backups, and an added one from an empty disk.
+// backUpVoters returns the function that starts the remaining voters from their backups, and the added ones from empty disks.
 func (r *restoreTrial) backUpVoters() (restore func()) {
 	getBackupPath := func(n *deployment.Node) string { return r.getPath("backup-" + n.Name) }
 	for _, n := range r.voters {
@@ -212,10 +248,10 @@ func (r *restoreTrial) backUpVoters() (restore func()) {
 			r.expectNoError(os.RemoveAll(n.DataDirectory()))
 			r.expectNoError(os.Rename(getBackupPath(n), n.DataDirectory()))
 		}
-		if r.addedVoter != nil && !r.keepsAddedDisk {
-			r.wipeAddedVoter()
+		if !r.keepsAddedDisk {
+			r.wipeAddedVoters()
 		}
-		if len(r.voters) == 2 && r.addedVoter == nil {
+		if len(r.voters) == 2 && len(r.addedVoters) == 0 {
 			testutil.WaitUntil(r.T, commandTimeout, "the third voter stops serving", func() bool {
 				_, err := transport.Get(r.Context(), r.cluster.ListNodes(deployment.RoleServer)[0].Endpoint, node.ReadinessPath)
 				return err != nil
@@ -225,16 +261,24 @@ func (r *restoreTrial) backUpVoters() (restore func()) {
 	}
 }
 
-func runRestoreTrial(t *testing.T, procedure restoreProcedure) {
+func (p *restoreProcedure) openCluster(t *testing.T) *ownerCluster {
+	if p.startCluster != nil {
+		return p.startCluster(t)
+	}
 	d := newTestDirectory(t)
 	cluster, err := devnet.Start(t.Context(), devnet.Options{
-		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4, AggregatorGroupCount: procedure.groupCount,
+		Directory: d.path, Executable: "tallyrod", ValidatorCount: 4, AggregatorGroupCount: p.groupCount,
 		Settings: deployment.Settings{Ledger: deployment.Ledger{BlockInterval: 100 * time.Millisecond, EpochBlocks: 46}},
 	})
 	d.expectNoError(err)
 	t.Cleanup(cluster.Stop)
 	d.expectNoError(cluster.WriteClientFiles(t.Context()))
-	r := &restoreTrial{ownerCluster: &ownerCluster{d, cluster}, voters: cluster.ListNodes(deployment.RoleServer)}
+	return &ownerCluster{d, cluster}
+}
+
+func runRestoreTrial(t *testing.T, procedure restoreProcedure) {
+	r := &restoreTrial{ownerCluster: procedure.openCluster(t)}
+	r.voters = r.cluster.ListNodes(deployment.RoleServer)
 	if procedure.prepare != nil {
 		procedure.prepare(r)
 	}
@@ -289,12 +333,12 @@ func runRestoreTrial(t *testing.T, procedure restoreProcedure) {
 		return
 	}
 	// No node has the replaced large values, and readiness must not wait for a stopped voter to say so.
-	if r.addedVoter == nil {
+	if len(r.addedVoters) == 0 {
 		r.waitUntilReady(r.voters[0].Endpoint)
 		r.stopNodes(r.voters[0])
 		time.Sleep(2 * time.Second) // Each value is requested every second.
 	}
-	r.waitUntilReady(r.voters[1].Endpoint)
+	r.waitUntilReady(r.voters[min(1, len(r.voters)-1)].Endpoint)
 	r.expectNoError(r.cluster.CheckExits())
 }
 

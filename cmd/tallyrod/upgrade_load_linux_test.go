@@ -48,10 +48,10 @@ func (c releasedCluster) runReleasedCommand(input, arguments string) string {
 	return string(output)
 }
 
-func startReleasedCluster(t *testing.T) releasedCluster {
+func startReleasedCluster(t *testing.T, devnetFlags string) releasedCluster {
 	c := releasedCluster{&ownerCluster{testDirectory: newTestDirectory(t)}}
 	c.expectNoError(os.Symlink(filepath.Join(*releaseDirectory, "bin/tallyrod"), c.getPath("installed")))
-	creator := c.newReleasedCommand("", "devnet --edges 1 --directory .")
+	creator := c.newReleasedCommand("", "devnet --directory . "+devnetFlags)
 	c.expectNoError(creator.Start())
 	testutil.WaitUntil(t, commandTimeout, "the release has created the devnet", func() bool {
 		_, err := os.Stat(c.getPath(deployment.ClientFileName))
@@ -156,7 +156,8 @@ func TestLoadedClusterUpgrades(t *testing.T) {
 	if *releaseDirectory == "" {
 		t.Skip("requires -release-directory")
 	}
-	c := startReleasedCluster(t)
+	t.Parallel()
+	c := startReleasedCluster(t, "--edges 1")
 	var loadOutput bytes.Buffer
 	c.saveFile("load.yaml", upgradeScenario)
 	load := c.newReleasedCommand("", "load load.yaml --config owner.yaml --json --output-directory load")
@@ -192,4 +193,18 @@ func TestLoadedClusterUpgrades(t *testing.T) {
 		t.Errorf("the verdicts were\n%s\nbefore the upgrade, and are now\n%s", verdictsBefore, after)
 	}
 	c.expectNoError(c.cluster.CheckExits())
+}
+
+// TestLoadedClusterUpgradesAndRestoresItsVoters is TestRestoreAfterProcedure with backups of the previous release.
+func TestLoadedClusterUpgradesAndRestoresItsVoters(t *testing.T) {
+	if *releaseDirectory == "" {
+		t.Skip("requires -release-directory")
+	}
+	t.Parallel()
+	runRestoreTrial(t, restoreProcedure{
+		startCluster: func(t *testing.T) *ownerCluster {
+			return startReleasedCluster(t, "--validators 4 --block-interval 100ms --epoch-blocks 46").ownerCluster
+		},
+		run: func(r *restoreTrial) { releasedCluster{r.ownerCluster}.upgradeNodes() },
+	})
 }

@@ -175,6 +175,8 @@ func (c *Core) FinishTask(now time.Duration, task *Task) {
 	c.now = now
 	c.setApplied(task.applied)
 	switch {
+	case c.recovery.awaitsMembership:
+		c.recovery.awaitsMembership = false
 	case task.message == nil:
 		c.adoptTerm(bootstrapPosition)
 	case task.message.GetType() == raftpb.MsgSnap:

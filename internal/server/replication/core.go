@@ -250,7 +250,7 @@ func (c *Core) send(to protocol.PublicKey, route string, data []byte) {
 }
 
 func (c *Core) setApplied(applied Applied) {
-	if c.membership == nil || applied.MembershipIndex != c.applied.MembershipIndex {
+	if c.membership == nil || applied.MembershipIndex != c.applied.MembershipIndex || applied.ClusterID != c.applied.ClusterID {
 		c.membership = new(applied.Membership)
 		c.updateHealthVoters()
 	}

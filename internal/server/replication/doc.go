@@ -31,7 +31,8 @@
 //
 //  1. The replica needs answers from a majority of the voters that excludes itself and includes the leader, or else from all voters. It
 //     then catches up with the best answer. Once all configured voters answer, a minority that they replace is not waited for, unless the
-//     server signs unconfirmed entries. A replica whose committed entries the best log contradicts replaces its data.
+//     server signs unconfirmed entries. Nor is a majority that is no longer among the peers: the largest store then starts a new cluster.
+//     A replica whose committed entries the best log contradicts replaces its data.
 //  2. The log must contain the head of a serving voter, or else the logs of a quorum: 2f+1 recovered members of group 0, or all members if
 //     f+1 have recovered. It must also contain the checkpoints of the ledger and the other aggregators, if they answer within 2 s more.
 //     When most voters restart together, the running replicas repeat this step. A convicted log skips it.

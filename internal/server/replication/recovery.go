@@ -107,6 +107,8 @@ type recovery struct {
 	isColdStart bool
 	// awaitsFirstVoters says that a voter of a new cluster has not stored its state. It would later count as one that has lost its disk.
 	awaitsFirstVoters bool
+	// awaitsMembership pauses the rounds until the task of startClusterFromStore has finished.
+	awaitsMembership bool
 	// conflict is an applied position at which a leader's log has another entry, or zero.
 	conflict Position
 	// committed is that of the requests.
@@ -226,7 +228,7 @@ func (c *Core) tickRecovery() {
 	if c.state.IsRecovering && c.now >= r.nextTime && r.awaited != nil && evaluateAnswers(c.config.Key, r.answers) == nil {
 		c.finishIncompleteRound()
 	}
-	if c.state.IsRecovering && c.now >= r.nextTime {
+	if c.state.IsRecovering && c.now >= r.nextTime && !r.awaitsMembership {
 		c.startRecoveryRound(false, false)
 	}
 }
@@ -415,7 +417,7 @@ func (c *Core) adoptOutcome(outcome *recoveryOutcome) {
 // isInitialVoter reports whether this replica is one of the configured voters, which the round has compared with those of the others.
 func (c *Core) isInitialVoter() bool {
 	// The configuration may have changed during the round.
-	return hasSameKeys(c.recovery.answers[c.config.Key].Voters, c.configured.Voters) && slices.Contains(c.configured.Voters, c.config.Key)
+	return hasSameKeys(c.recovery.answers[c.config.Key].Voters, c.configured.Voters) && c.isConfiguredVoter()
 }
 
 // adoptTerm stores the highest term, with a vote that no candidate can use. Raft starts when that is durable.

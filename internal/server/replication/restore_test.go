@@ -30,7 +30,9 @@ func newRestoredCore(t *testing.T, name byte, term, entryCount uint64, configure
 // runRounds lets peers answer several rounds of queries.
 func (c *recoveringCore) runRounds(peers ...*recoveringCore) {
 	for range 4 {
-		c.Tick(c.now+QueryTimeout, true)
+		if c.Tick(c.now+QueryTimeout, true); c.recovery.awaitsMembership {
+			c.finishStorage()
+		}
 		for len(c.effects.Queries) > 0 {
 			query := c.effects.Queries[0]
 			c.effects.Queries = c.effects.Queries[1:]
@@ -70,6 +72,7 @@ func TestReplicaFindsItsHistoryAbandonedBeforeItAppliesAnEntry(t *testing.T) {
 func TestColdStartDoesNotWaitForAReplacedVoter(t *testing.T) {
 	for name, test := range map[string]struct {
 		voters, peers    string
+		readReplicas     string
 		version          uint64
 		signsUnconfirmed bool
 		refusal          string
@@ -79,10 +82,10 @@ func TestColdStartDoesNotWaitForAReplacedVoter(t *testing.T) {
 		"still configured":     {voters: "abc", peers: "b", version: 2, refusal: "replace it in `voters`"},
 		"outdated file":        {voters: "abn", peers: "bn", refusal: "every voter"},
 		"new voter is silent":  {voters: "abn", peers: "b", version: 2, refusal: "every voter"},
-		"majority is replaced": {voters: "amn", peers: "mn", version: 2, refusal: "tallyrod migrate"},
+		"majority is replaced": {voters: "amn", peers: "mn", readReplicas: "c", version: 2, refusal: "tallyrod migrate"},
 		"signs unconfirmed":    {voters: "abn", peers: "bn", version: 2, signsUnconfirmed: true, refusal: "tallyrod migrate"},
 	} {
-		configured, audit := Membership{Version: test.version, Voters: makeKeys(test.voters)}, AuditState{HoldsSignedEntries: !test.signsUnconfirmed}
+		configured, audit := Membership{Version: test.version, Voters: makeKeys(test.voters), ReadReplicas: makeKeys(test.readReplicas)}, AuditState{HoldsSignedEntries: !test.signsUnconfirmed}
 		var peers []*recoveringCore
 		for _, peerName := range []byte(test.peers) {
 			peer := newRestoredCore(t, peerName, 2, map[byte]uint64{'b': 5}[peerName], configured, audit)
