@@ -73,16 +73,9 @@ func (c *Client) readFromProvider(ctx context.Context, queries []protocol.KeyQue
 		for index := range queries {
 			proofByteCount -= len(exchange.response.Results[index].Value)
 		}
-		for index, query := range exchange.request.Queries {
-			result := &exchange.response.Results[index]
-			item := newItem(query, result.State.Record, result.Value, exchange.generation)
-			item.Head, item.ProofByteCount = exchange.response.Checkpoint.TreeHead, proofByteCount
-			exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
-			item.Operation = c.logOperation(&exchange.operation)
-			if c.journal != nil {
-				c.storeObservation(item.Operation, new(exchange.response.Observe(&exchange.request, index)))
-			}
-			items[index] = item
+		for index := range queries {
+			items[index] = c.logRead(exchange, index)
+			items[index].ProofByteCount = proofByteCount
 		}
 	}, func(exchange *readExchange) {
 		for index, item := range items {
@@ -90,6 +83,19 @@ func (c *Client) readFromProvider(ctx context.Context, queries []protocol.KeyQue
 			c.refreshVersion(item.Key, item.Version)
 		}
 	})
+}
+
+// logRead returns the result at index of exchange, which it adds to the operation log. The caller holds the mutex.
+func (c *Client) logRead(exchange *readExchange, index int) Item {
+	result := &exchange.response.Results[index]
+	item := newItem(exchange.request.Queries[index], result.State.Record, result.Value, exchange.generation)
+	item.Head = exchange.response.Checkpoint.TreeHead
+	exchange.operation = protocol.Operation{Key: item.Key, Version: item.Version, ValueHash: item.ValueHash, Head: item.Head}
+	item.Operation = c.logOperation(&exchange.operation)
+	if c.journal != nil {
+		c.storeObservation(item.Operation, new(exchange.response.Observe(&exchange.request, index)))
+	}
+	return item
 }
 
 // readExchange is a read request and its verified response.

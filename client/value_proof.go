@@ -41,9 +41,7 @@ func (c *Client) GetWithProof(ctx context.Context, key string) (item Item, encod
 	}
 	var copyErr error
 	if err := c.readRequest(ctx, queries, false, newRequest, func(exchange *readExchange) {
-		result := &exchange.response.Results[0]
-		item = newItem(queries[0], result.State.Record, result.Value, exchange.generation)
-		item.Head = exchange.response.Checkpoint.TreeHead
+		item = c.logRead(exchange, 0)
 		copyErr = wire.Decode(wire.Encode(new(exchange.response.Observe(&exchange.request, 0))), &proof.Receipt.Observation)
 	}, func(exchange *readExchange) { item.Confirmed = exchange.isConfirmed }); err != nil || copyErr != nil {
 		return Item{}, nil, cmp.Or(err, copyErr)

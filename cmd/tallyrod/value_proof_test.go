@@ -77,6 +77,18 @@ func TestConvictedLogGivesNoValueProof(t *testing.T) {
 	}
 }
 
+func TestReadForAValueProofIsAnOperation(t *testing.T) {
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	reader := c.openClient("client.yaml", client.Options{})
+	first, err := reader.Get(c.Context(), "demo/absent")
+	c.expectNoError(err)
+	second, _, err := reader.GetWithProof(c.Context(), "demo/absent")
+	if c.expectNoError(err); second.Operation != first.Operation+1 {
+		t.Errorf("the read is operation %d; expected %d", second.Operation, first.Operation+1)
+	}
+}
+
 func TestValueProofReportsAFailedRead(t *testing.T) {
 	testutil.RequireLongTests(t)
 	t.Parallel()
