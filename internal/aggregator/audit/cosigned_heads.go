@@ -80,6 +80,9 @@ func (c *Core) recordPeerProposal(peer protocol.PublicKey, proposal protocol.Pro
 // A faulty member can invent the cosignature but not the proposal. One that a restore has abandoned counts only until a commitment reaches its size.
 func (c *Core) hasOtherBranch(committedSize uint64) bool {
 	for _, proposal := range c.peerProposals {
+		if c.log.IsDiskFull && proposal.Size > c.log.Size {
+			continue // This node fetches no entries, so it would lack those of its own branch too.
+		}
 		if proposal.Size > committedSize && c.nowMillis >= proposal.missingMillis+behindDelayMillis && !c.containsHead(proposal.TreeHead) &&
 			(c.confirmations.countUnmatchedMembers(c.nowMillis) > 0 || (proposal.lastHead.Size > committedSize && !c.containsHead(proposal.lastHead))) {
 			return true

@@ -167,3 +167,26 @@ func TestMemberBehindItsPeersFollowsTheirOverdueReports(t *testing.T) {
 	c.finishEpoch(1)
 	c.requireOutcomes("unverified:commitment_missing", "unverified:commitment_missing")
 }
+
+// Member 0's disk fills before the proposal that member 1 has cosigned, and member 2 is slow. Faulty member 3 reports epoch 0 overdue.
+func TestMemberWithAFullDiskTakesALongerProposalForNoOtherBranch(t *testing.T) {
+	c := newCluster(t, 0)
+	shorter := forkPadded(c.server, 3)
+	longer := forkPadded(shorter, 3)
+	for index, proposal := range []*protocoltest.Log{shorter, longer} {
+		m := c.members[index]
+		proposeLog(proposal, m)
+		m.log.status.Proposal = c.signProposal(proposal.Checkpoint().TreeHead)
+		m.core.Cosign()
+	}
+	c.members[0].log.status.IsDiskFull, c.members[3].core = true, nil
+	for c.getHeight() < 2*c.genesis.Ledger.EpochBlocks {
+		c.submitTransaction("aggregator3", protocol.Transaction{Report: &protocol.Report{
+			Overdue: &protocol.OverdueReport{Height: c.getHeight(), Reason: protocol.ReasonCommitmentMissing},
+		}})
+		c.runBlocks(1)
+	}
+	c.members[0].log.status.IsDiskFull, c.server = false, longer
+	c.finishEpoch(2)
+	c.requireNoError(c.checkFirstVerdict(0))
+}

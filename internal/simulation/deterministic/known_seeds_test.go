@@ -16,6 +16,7 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"honest provider's commitment missing": 9115285,
 		"epoch has no verdict":                 9119489,
 		"successor of an empty log":            13002151,
+		"full disk looks like another branch":  3001634,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
