@@ -24,6 +24,9 @@ const (
 	// A call passes several queues, so it is answered in about handshakeDelayRatio times the queue delay.
 	handshakeDelayRatio = 6
 	maxHandshakeWait    = time.Second
+	// A hedge has no TLS ticket, and starts below TargetDelay. From minHedgeDelay on, it waits for longer than the call that it would replace.
+	hedgeDelayRatio             = 16
+	minHedgeDelay, maxHedgeWait = 10 * time.Millisecond, 2 * time.Second
 	// The queue delay is the lesser of the longest samples of two successive intervals.
 	sampleInterval = 50 * time.Millisecond
 	// A slow queue gives few samples, so each counts for its own duration, up to maxHoldTime.
@@ -106,6 +109,14 @@ func (l *Limiter) GetQueueDelay(now time.Duration) time.Duration {
 func (l *Limiter) GetHandshakeWait(now time.Duration) time.Duration {
 	if delay := l.GetQueueDelay(now); delay > TargetDelay {
 		return min(handshakeDelayRatio*delay, maxHandshakeWait)
+	}
+	return 0
+}
+
+// GetHedgeWait is GetHandshakeWait for a client of another edge or server. Its own node probably has the same queue, and then answers first.
+func (l *Limiter) GetHedgeWait(now time.Duration) time.Duration {
+	if delay := l.GetQueueDelay(now); delay > minHedgeDelay {
+		return min(hedgeDelayRatio*delay, maxHedgeWait)
 	}
 	return 0
 }

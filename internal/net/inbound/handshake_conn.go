@@ -51,11 +51,9 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 		c.owner.class = c.owner.server.classifyHello(c.firstRecord)
 		c.owner.isPrioritized.Store(c.owner.class.get != nil)
 	}
-	if c.owner.isQueued.Store(true); c.wait > 0 && c.owner.class.get == nil && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())) {
-		_ = wait.Sleep(c.ctx, c.wait) // The end of c.ctx closes the socket.
-	}
+	c.owner.isQueued.Store(true)
 	// A refusal before this point costs no parsing, no stack and no alert.
-	if err := c.acquireSlot(c.ctx); err != nil {
+	if err := c.awaitKeyExchange(); err != nil {
 		return err
 	}
 	c.owner.lastActive.Store(int64(time.Since(clockOrigin) + firstCallTime))
@@ -68,6 +66,32 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	}
 	c.firstRecord, c.unread = nil, bytes.Clone(c.unread)
 	return c.SetDeadline(time.Time{})
+}
+
+// awaitKeyExchange acquires a slot after the limiter's wait.
+func (c *handshakeConn) awaitKeyExchange() error {
+	server, start := c.owner.server, time.Since(clockOrigin)
+	ticket, _ := parseClientHello(c.firstRecord)
+	mayBeHedge := server.options.DefersHedges && ticket == nil
+	for delay := c.wait; ; delay = 0 {
+		// This is repeated with the slot, because after a pause the first hedges are in the queue before the limiter shows the backlog.
+		if now := time.Since(clockOrigin); mayBeHedge {
+			delay = server.limiter.GetHedgeWait(now) - (now - start)
+		}
+		var err error
+		switch {
+		case delay > 0 && c.owner.class.get == nil && !hasHangUpEvent(c.Conn) && !c.queue.isNodeSource(getSourcePrefix(c.RemoteAddr())):
+			c.releaseSlot()
+			err = wait.Sleep(c.ctx, delay)
+		case c.hasSlot:
+			return nil
+		default:
+			err = c.acquireSlot(c.ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
 }
 
 func (c *handshakeConn) readFirstRecord(buffer []byte) error {

@@ -41,6 +41,8 @@ type ServerOptions struct {
 	RepeatsMLKEM bool
 	// RefusesByQueueDelay applies an admission.Limiter to anonymous calls and handshakes.
 	RefusesByQueueDelay bool
+	// DefersHedges makes a ClientHello without a ticket wait longer in that limiter. It suits a node to which each client keeps returning.
+	DefersHedges bool
 	// PeersOnly requires mutual TLS with a key from [Server.SetAllowedPeers].
 	PeersOnly bool
 	// Filter, if set, refuses a call by returning an error. It runs before the

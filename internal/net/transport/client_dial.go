@@ -197,6 +197,14 @@ func (c *coalescingConn) Write(data []byte) (int, error) {
 	return len(data), c.sendUnsent()
 }
 
+// Close resets a connection whose handshake is unfinished, which costs a busy node one packet instead of three.
+func (c *coalescingConn) Close() error {
+	if socket, isTCP := c.Conn.(interface{ SetLinger(seconds int) error }); isTCP {
+		_ = socket.SetLinger(0) // fails only if the socket is closed
+	}
+	return c.Conn.Close()
+}
+
 func (c *coalescingConn) sendUnsent() error {
 	_, err := c.Conn.Write(c.unsent)
 	c.unsent = nil

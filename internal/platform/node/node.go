@@ -99,7 +99,7 @@ func (n *Node) open(role string) (err error) {
 	if n.lock, err = lockDataDirectory(n.Config.DataDirectory, expected); err != nil {
 		return fmt.Errorf("data_directory %s: %w", n.Config.DataDirectory, err)
 	}
-	if err := n.bindServers(); err != nil {
+	if err := n.bindServers(role); err != nil {
 		return err
 	}
 	n.SetNotReady("starting")
@@ -129,7 +129,7 @@ func (n *Node) loadIdentity() error {
 	return err
 }
 
-func (n *Node) bindServers() (err error) {
+func (n *Node) bindServers(role string) (err error) {
 	publicOptions := inbound.ServerOptions{Key: n.Key, MaxConnections: int(n.Config.MaxConnections), RepeatsMLKEM: n.Config.RepeatMLKEM, Logger: n.Logger}
 	peerOptions := inbound.ServerOptions{Key: n.Key, PeersOnly: true, Logger: n.Logger}
 	if n.Config.Plaintext {
@@ -146,6 +146,7 @@ func (n *Node) bindServers() (err error) {
 		n.certificates = append(n.certificates, certificate)
 	}
 	publicOptions.Certificates, publicOptions.RefusesByQueueDelay = n.certificates, true
+	publicOptions.DefersHedges = role == "server" || role == "edge"
 	publicOptions.Spool = &inbound.SpoolOptions{Directory: n.Config.DataDirectory, GetFreeBytes: func() (uint64, error) { return getFreeBytes(n.Config.DataDirectory) }}
 	if n.PublicServer, err = inbound.Listen(cmp.Or(n.Config.ListenAddress, defaultListenAddress), publicOptions); err != nil {
 		return fmt.Errorf("public port: %w", err)
