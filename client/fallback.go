@@ -82,7 +82,7 @@ func (m *providerMonitor) startProbe(probe func() error) {
 
 func (c *Client) probeProvider(key string) {
 	c.providerMonitor.startProbe(func() error {
-		ctx, cancel := context.WithTimeout(c.network.ctx, c.network.roundTrip.ExtendTimeout(probeTimeout))
+		ctx, cancel := context.WithTimeout(c.network.ctx, c.network.extendRelayTimeout(probeTimeout))
 		defer cancel()
 		ignore := func(*readExchange) {}
 		return c.read(ctx, []protocol.KeyQuery{{Key: key, KnownVersion: protocol.AnyVersion}}, false, ignore, ignore)
@@ -137,7 +137,7 @@ func (c *Client) readUntilOutage(ctx context.Context, queries []protocol.KeyQuer
 			_ = wait.Repeat(readCtx, probeDelay, func() error { c.probeProvider(queries[0].Key); return nil }) // It ends with the read.
 		}).Stop()
 		hedgedItems := make(chan []Item, 1)
-		defer time.AfterFunc(c.network.roundTrip.ExtendTimeout(memberHedgeDelay), func() {
+		defer time.AfterFunc(c.network.extendRelayTimeout(memberHedgeDelay), func() {
 			hedged := make([]Item, len(items))
 			for c.readFromMembers(readCtx, queries, hedged) != nil {
 				if wait.Sleep(readCtx, memberHedgeDelay) != nil {

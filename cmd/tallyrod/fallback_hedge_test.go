@@ -59,4 +59,16 @@ func TestReadOutlastsAProviderThatAnswersProbesAndWithholdsTheValue(t *testing.T
 	if err != nil || !item.FromAggregators || string(item.Value) != value {
 		t.Fatalf("the read returned %d bytes, from the aggregators: %t, error %v; expected %d bytes from them", len(item.Value), item.FromAggregators, err, len(value))
 	}
+
+	// The provider can inflate the estimate of a round trip to 2 s. Three of those would start the hedge after the deadline.
+	network, err := client.NewNetwork(reader.Network().Genesis(), client.NetworkOptions{EndpointOverrides: config.EndpointOverrides, RoundTrip: 2 * time.Second})
+	d.expectNoError(err)
+	defer network.Close()
+	reader, err = network.NewClient(client.Options{Fallback: client.FallbackAggregators})
+	d.expectNoError(err)
+	defer reader.Abandon()
+	ctx, cancel = context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	_, err = reader.Get(ctx, "demo/withheld")
+	d.expectNoError(err)
 }

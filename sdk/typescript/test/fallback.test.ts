@@ -9,6 +9,7 @@ import { getElement } from "../src/protocol/check.js";
 import { decode, encode } from "../src/protocol/codec.js";
 import type { Endpoint } from "../src/protocol/configuration.js";
 import { findQuorumAcrossRounds, findReadQuorum, MemberReadResponse } from "../src/protocol/member-read.js";
+import { RoundTrip } from "../src/routing/round-trip.js";
 import { decodeValue, failRequest, interceptRequests, loadSigner, openTestClient, waitForAbort } from "./clients.js";
 import { Devnet, waitUntil } from "./devnet.js";
 
@@ -83,6 +84,20 @@ test("a read outlasts a provider that answers probes and withholds the value", a
   });
   const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
   assert.ok((await reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })).fromAggregators);
+});
+
+test("a provider that inflates the round trip delays the fallback by at most a second", async (context) => {
+  for (const method of ["addSample", "setProvisionalEstimate"] as const) {
+    context.mock.method(RoundTrip.prototype, method, function (this: RoundTrip) {
+      this.estimateMs = 2000;
+    });
+  }
+  let isSilent = false;
+  const transport: Transport = (request) => (isSilent && isServerRequest(request) ? waitForAbort(request) : sendWithNode(request));
+  const reader = await openTestClient(context, devnet, { transport, confirmation: "require", fallback: "aggregators" });
+  await reader.get("demo/absent");
+  isSilent = true;
+  assert.ok((await reader.get("demo/absent", { signal: AbortSignal.timeout(7400) })).fromAggregators);
 });
 
 for (const status of [400, 403, 404, 410, 413]) {

@@ -17,6 +17,8 @@ const PROBE_DELAY_MS = 500;
 const PROBE_TIMEOUT_MS = 1000;
 /** A read that has lasted this long, besides its round trips, also goes to the aggregators. A provider may answer every probe and withhold or pad the value. */
 const MEMBER_HEDGE_DELAY_MS = 2000;
+/** Bounds the round trips that extend those times, because the provider can inflate their estimate. */
+const MAX_EXTENSION_MS = 1000;
 const RETRY_INTERVAL_MS = 100;
 
 /** Makes one attempt of a read at the aggregators. */
@@ -91,7 +93,7 @@ export class FallbackReader {
 
   /** Reads from the aggregators at intervals, until that succeeds or `scope` ends. */
   async #hedgeRead(scope: Scope, askMembers: AskMembers, onItems: (items: Item[]) => void): Promise<void> {
-    do await scope.sleep(this.context.network.nodes.roundTrip.extendTimeout(MEMBER_HEDGE_DELAY_MS));
+    do await scope.sleep(this.context.network.nodes.roundTrip.extendTimeout(MEMBER_HEDGE_DELAY_MS, MAX_EXTENSION_MS));
     while (!(await isFulfilled(askMembers(scope).then(onItems))));
   }
 
@@ -113,7 +115,7 @@ export class FallbackReader {
     const queries = [{ key: this.#probedKey, knownVersion: ANY_VERSION }];
     try {
       await parent.run((scope) => readKeys(this.exchanger, { scope, policy: selectPolicy(options), isWrite: false }, queries), {
-        timeoutMs: network.nodes.roundTrip.extendTimeout(PROBE_TIMEOUT_MS),
+        timeoutMs: network.nodes.roundTrip.extendTimeout(PROBE_TIMEOUT_MS, MAX_EXTENSION_MS),
       });
       if (this.#availability.signal.aborted) this.#availability = new Scope();
     } catch (error) {

@@ -41,7 +41,7 @@ export class RoundTrip {
   }
 
   /** Adds the round trips of a new connection and one request to the time that a node may take. */
-  extendTimeout(timeoutMs: number): number {
-    return Math.round(timeoutMs + (HANDSHAKE_ROUND_TRIPS + 1) * this.estimateMs);
+  extendTimeout(timeoutMs: number, maxExtensionMs = Infinity): number {
+    return Math.round(timeoutMs + Math.min((HANDSHAKE_ROUND_TRIPS + 1) * this.estimateMs, maxExtensionMs));
   }
 }
