@@ -191,7 +191,9 @@ func (s *statusChecker) performRequest(checkCtx context.Context, request *status
 			relays = relays[request.Member%len(relays):]
 		}
 	case status.SourceValidatorRelay:
-		relays, err = s.listValidators()
+		if relays, err = s.listValidators(); err == nil {
+			relays = relays[request.Member%len(relays):]
+		}
 	case status.SourceValidators:
 		return s.queryValidators(ctx, request.SkipsUnreachable)
 	}

@@ -28,6 +28,8 @@ const (
 	// With MembersOverloaded, each retry has overloadRetryDelay, and the first f aggregators three times their turn.
 	// Each later relay has one to two times an epoch divided by overloadTurnDivisor.
 	overloadRetryDelay, overloadTurnDivisor = 6 * time.Second, 4
+	// While the auditors are congested, so many validators' relays have that turn in succession, before a quorum is asked.
+	maxValidatorRelays = 3
 	// validatorTimeout does not include the round trips.
 	validatorTimeout = 2 * time.Second
 	// relayTimeout bounds the age of a status that a relay has held back.
@@ -98,7 +100,7 @@ type Check struct {
 	latestSource  Source
 	latestRequest int
 	// pendingCount does not include retries, so they do not prolong a check that has failed.
-	askedMemberCount, pendingCount int
+	askedMemberCount, askedValidatorCount, pendingCount int
 	// notSignedCount counts the answers with ErrNotSigned.
 	notSignedCount int
 }
@@ -118,7 +120,7 @@ func (c *Check) addJitter(base, maxJitter time.Duration) time.Duration {
 type Request struct {
 	Check  *Check
 	Source Source
-	// Member counts the aggregators that the check has asked before.
+	// Member counts the aggregators, or for SourceValidatorRelay the validators, that the check has asked before.
 	Member int
 	// Body goes to protocol.RouteRelayStatus, unless Source is SourceValidators.
 	Body    protocol.StatusRequest
@@ -171,11 +173,15 @@ func (t *Tracker) sendRequest(now time.Time, source Source) {
 	check := t.latest
 	check.pendingCount++
 	check.latestSource, check.latestRequest = source, check.latestRequest+1
-	timeout := relayTimeout
-	if source == SourceValidators {
+	timeout, member := relayTimeout, check.askedMemberCount
+	switch source {
+	case SourceValidatorRelay:
+		member = check.askedValidatorCount
+	case SourceValidators:
 		timeout = validatorTimeout + connectionRoundTrips*t.GetRoundTrip()
+	default:
 	}
-	t.addRequest(now, Request{Check: check, Source: source, Member: check.askedMemberCount, Timeout: timeout, SkipsUnreachable: check.isSearch(), number: check.latestRequest})
+	t.addRequest(now, Request{Check: check, Source: source, Member: member, Timeout: timeout, SkipsUnreachable: check.isSearch(), number: check.latestRequest})
 }
 
 // addRequest gives request a nonce of its own. With that of the check's start, a late source would prove an old status.
@@ -258,8 +264,10 @@ func (t *Tracker) askNextSource(now time.Time) {
 			check.memberDelay = hedgeDelay
 		}
 	}
+	// In a withholding or after an outage of all nodes, every session gets this far. A quorum for each would stall the ledger.
+	isCongested := check.hasOverload || t.GetMemberLoad() == MembersOverloaded || (check.isSearch() && check.notSignedCount > 1)
 	switch {
-	case check.latestSource == SourceValidatorRelay || GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
+	case check.latestSource == SourceValidatorRelay && (!isCongested || check.askedValidatorCount == maxValidatorRelays), GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
 		t.sendRequest(now, SourceValidators)
 	case check.askedMemberCount < t.GetMemberCount():
 		t.sendRequest(now, SourceAggregator)
@@ -277,11 +285,11 @@ func (t *Tracker) askNextSource(now time.Time) {
 		}
 	default:
 		t.sendRequest(now, SourceValidatorRelay)
+		check.askedValidatorCount++
 		if check.hedgeStart, check.hedgeAge = now, check.memberDelay; t.isDeferrable(now, check) {
 			check.hedgeAge = max(check.hedgeAge, t.Validity.expiryAge-GetAge(now, t.Validity.checkedAt))
 		}
-		// After an outage of all nodes, the members are slow or get no signatures. A quorum for each session would then keep the validators from starting.
-		if turn := t.Ledger.EpochDuration() / overloadTurnDivisor; check.isSearch() && (t.GetMemberLoad() == MembersOverloaded || check.notSignedCount > 1) {
+		if turn := t.Ledger.EpochDuration() / overloadTurnDivisor; isCongested {
 			check.hedgeAge = max(check.hedgeAge, check.addJitter(turn, turn))
 		}
 	}
@@ -320,7 +328,7 @@ func (t *Tracker) Tick(now time.Time) {
 	}
 	check.retries = slices.DeleteFunc(check.retries, func(next retry) bool {
 		isDue := next.getRemainingDelay(now) <= 0
-		if isDue {
+		if isDue && (next.Source != SourceValidatorRelay || next.Member == check.askedValidatorCount-1) {
 			t.addRequest(now, next.Request)
 		}
 		return isDue
@@ -372,14 +380,14 @@ func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keep
 	if (isLastMember || request.Source == SourceValidatorRelay) && (isNotSigned || errors.Is(err, ErrUnreachable)) && t.isDeferrable(now, check) {
 		return true
 	}
-	// One such answer may come from a relay that is short of CPU.
-	if isNotSigned && request.Source != SourceProvider && check.notSignedCount > 1 && !check.isSearch() {
+	isProvider, isOverloaded := request.Source == SourceProvider, t.GetMemberLoad() == MembersOverloaded
+	// One such answer may come from a relay that is short of CPU, and any number from overloaded ones.
+	if isNotSigned && !isProvider && check.notSignedCount > 1 && !check.isSearch() && !isOverloaded {
 		t.outageReportedAt = now
 		return false
 	}
-	isProvider, isOverloaded := request.Source == SourceProvider, t.GetMemberLoad() == MembersOverloaded
 	// The provider may be restarting, and an overloaded member drops packets.
-	mayReturn := errors.Is(err, ErrUnreachable) && ((isProvider && !check.isUrgent && !t.Validity.IsExpired(now)) || (!isProvider && isOverloaded))
+	mayReturn := errors.Is(err, ErrUnreachable) && ((isProvider && !check.isUrgent && !t.Validity.IsExpired(now)) || (request.Source == SourceAggregator && isOverloaded))
 	if !isNotSigned && !mayReturn && !errors.Is(err, ErrBusy) {
 		return false
 	}

@@ -188,8 +188,8 @@ func TestSearchAsksNoQuorumWhileTheAuditorsRecover(t *testing.T) {
 		times := h.runOutage(13*time.Second, h.StartAfterFailure, func(Source) error { return err })
 		h.expect("no quorum", len(times[SourceValidators]) == 0)
 		h.expect("one validator within the first call", times[SourceValidatorRelay][0] <= 6*time.Second)
-		times = h.runOutage(epochDuration/3, h.StartAfterFailure, func(Source) error { return err })
-		h.expect("a quorum within half an epoch", len(times[SourceValidators]) == 1)
+		times = h.runOutage(4*epochDuration/3, h.StartAfterFailure, func(Source) error { return err })
+		h.expect("a quorum after three validators", len(times[SourceValidators]) == 1)
 	}
 }
 
@@ -214,5 +214,28 @@ func TestOnlyACheckThatAResponseNeedsRedialsAValidator(t *testing.T) {
 			h.FinishRequest(h.now, request, ErrUnreachable)
 		}
 		h.expect("SkipsUnreachable in a search only", request.SkipsUnreachable == isSearch)
+	}
+}
+
+// In a withholding, every session's status expires.
+func TestOverloadSendsACheckToOneValidatorAtATime(t *testing.T) {
+	for _, err := range []error{ErrBusy, ErrNotSigned} {
+		h := newHarness(t)
+		h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
+		var validators []int
+		for start := h.now; h.latest == nil || h.latest.latestSource != SourceValidators; h.advance(100 * time.Millisecond) {
+			h.Renew(h.now)
+			for _, request := range h.TakeEffects().Requests {
+				if request.Source == SourceValidatorRelay {
+					validators = append(validators, request.Member)
+				}
+				h.expect("no quorum within an epoch", request.Source != SourceValidators || h.now.Sub(start) > epochDuration)
+				if request.Source != SourceValidators {
+					h.FinishRequest(h.now, request, err)
+				}
+			}
+			h.expect("a quorum within three epochs", h.now.Sub(start) < 3*epochDuration)
+		}
+		h.expect("three validators in succession", slices.Equal(slices.Compact(validators), []int{0, 1, 2}))
 	}
 }

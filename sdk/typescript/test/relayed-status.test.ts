@@ -43,7 +43,7 @@ function createChecker(
     listAggregators: () => ["first", "second"].map((url) => ({ url, publicKey: "" })),
     isMemberConnected: () => isMemberConnected,
     getMemberLoad: typeof load === "string" ? () => load : load,
-    getValidator: () => ({ url: "validator", publicKey: "" }),
+    getValidator: (index) => ({ url: `validator${index || ""}`, publicKey: "" }),
     queryRelay: (parent, { url }, nonce) => (nonces.add(nonce), ask(url, parent).then(() => lagMs)),
     queryValidators: (parent) => ask("validators", parent),
   });
@@ -154,6 +154,19 @@ test("a search asks no quorum while its requests show an overload, and a respons
     assert.equal(getAgeMs(), 13_010);
     assert.deepEqual(listFirstRequests(requests), ["provider 0", "first 3000", "second 4500", "validator 6000"]);
     await search;
+  }));
+
+test("an overload sends a check to one validator at a time", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const error of [NOT_SIGNED, new StatusError(429, "", "")]) {
+      const { checker, requests } = createChecker(() => Promise.reject(error), 0, true, "overloaded");
+      const startedAt = Date.now();
+      await assert.rejects(checker.check(true));
+      const names = requests.map((request) => request.split(" ")[0]).filter((name) => name?.startsWith("validator"));
+      const successive = names.filter((name, index) => name !== names[index - 1]);
+      assert.deepEqual(successive, ["validator", "validator1", "validator2", "validators"]);
+      assert.ok(Date.now() - startedAt > EPOCH_MS && Date.now() - startedAt < 3 * EPOCH_MS);
+    }
   }));
 
 test("a status with the maximum lag needs a quorum of signers", async () => {

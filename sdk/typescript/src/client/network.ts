@@ -135,7 +135,7 @@ export class Network {
       getProvider: () => nodes.getCurrentServer(this.provider),
       listAggregators: () => this.listWitnesses(),
       isMemberConnected: () => this.isMemberConnected,
-      getValidator: () => getElement(nodes.orderEndpoints(genesis.validators), 0),
+      getValidator: (index) => getElement(nodes.orderEndpoints(genesis.validators), index % genesis.validators.length),
       queryRelay: (parent, relay, nonce) => this.#fetchFreshStatus(parent, relay, nonce),
       queryValidators: (parent, timeoutMs, isSearch) => this.#fetchStatusProofs(parent, timeoutMs, isSearch),
     });

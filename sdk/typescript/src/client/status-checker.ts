@@ -1,7 +1,7 @@
 import { runDetached, type Scope } from "../concurrency/scope.js";
 import { hasCode, TallyrodError } from "../errors.js";
 import { generateRandomHex, type Hex } from "../protocol/bytes.js";
-import { isFulfilled } from "../protocol/check.js";
+import { getElement, isFulfilled } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { getHttpStatus, OVERLOADED_STATUS } from "../routing/status-error.js";
 import type { MemberLoad } from "./member-load.js";
@@ -28,6 +28,8 @@ const MAX_RETRY_DELAY_MS = 2000;
 /** While the members are overloaded, each retry has this delay, and the last aggregator and the validator one to two of this fraction of an epoch. */
 const OVERLOAD_RETRY_DELAY_MS = 6000;
 const OVERLOAD_TURN_FRACTION = 1 / 4;
+/** While the auditors are congested, so many validators' relays have that turn in succession, before a quorum is asked. */
+const MAX_VALIDATOR_RELAYS = 3;
 /** A deferred check is not repeated within this fraction of an epoch, unless the status expires. */
 const DEFERRAL_FRACTION = 1 / 3;
 const UNAVAILABLE_STATUS = 503;
@@ -68,8 +70,8 @@ export interface StatusSources {
   /** Reports whether the first aggregator needs no dial. */
   isMemberConnected: () => boolean;
   getMemberLoad: () => MemberLoad;
-  /** Returns the validator that `queryValidators` asks first. Its relay costs one dial instead of a quorum's. */
-  getValidator: () => Endpoint;
+  /** Returns a validator in the order of `queryValidators`. Its relay costs one dial instead of a quorum's. */
+  getValidator: (index: number) => Endpoint;
   /** Returns the lag of the status in milliseconds. */
   queryRelay: (scope: Scope, relay: Endpoint, nonce: Hex) => Promise<number>;
   /** With `isSearch`, no response waits for it, so it ends once no validator has been reachable. */
@@ -204,6 +206,8 @@ export class StatusChecker {
     const proven = new Promise<true>((resolve) => (markProven = resolve));
     /** The first request to each relay. Retries do not prolong a check that has failed. */
     const requests: Promise<void>[] = [];
+    /** Those whose relays the check asks. Only the last is asked again. */
+    const validators: Endpoint[] = [];
     const sendRequest = async (relay: Endpoint) => {
       // Each request has its own nonce. With that of the check's start, a late source would prove an old status.
       const sentAt = Date.now();
@@ -220,12 +224,14 @@ export class StatusChecker {
     const isOverloaded = () => sources.getMemberLoad() === "overloaded";
     // In an outage of all nodes every session searches for replaced ones, so it reaches one validator at a random time, and a quorum only at the expiry.
     const isDeferrable = () => !check.isNeeded && !this.isExpired;
-    const mayAnswerLater = (error: unknown, isProvider: boolean) => {
+    const mayAnswerLater = (error: unknown, relay?: Endpoint) => {
+      const isProvider = !relay;
       // The provider may be restarting, and an overloaded member drops packets.
-      const mayReturn = hasCode(error, "unavailable") && (isProvider ? !check.isUrgent && !this.isExpired : isOverloaded());
+      const mayReturn =
+        hasCode(error, "unavailable") && (isProvider ? !check.isUrgent && !this.isExpired : !validators.includes(relay) && isOverloaded());
       if (error !== NOT_SIGNED) return mayReturn || error === RELAY_TIMEOUT || isRelayBusy(error);
-      // One such answer may come from a relay that is short of CPU.
-      if (++notSignedCount === 1 || isProvider || !check.isNeeded) return true;
+      // One such answer may come from a relay that is short of CPU, and any number from overloaded ones.
+      if (++notSignedCount === 1 || isProvider || !check.isNeeded || isOverloaded()) return true;
       this.#outageReportedAt = Date.now();
       return false;
     };
@@ -237,7 +243,7 @@ export class StatusChecker {
       const repeatAfterFailure = (request: Promise<void>, delayMs: number): Promise<void> =>
         request.catch(async (error: unknown) => {
           hasProviderFailed ||= !relay;
-          const isRepeated = check.isAwaited && mayAnswerLater(error, !relay);
+          const isRepeated = check.isAwaited && mayAnswerLater(error, relay);
           const keepsTurn = isRepeated
             ? relay || !(sources.isMemberConnected() || isOverloaded())
             : isLate && isDeferrable() && hasCode(error, "unavailable");
@@ -245,6 +251,7 @@ export class StatusChecker {
           if (!isRepeated) return;
           if (!check.isUrgent) delayMs = Math.max(delayMs, BACKGROUND_RETRY_DELAY_MS);
           await scope.sleep((1 + check.jitter) * (isOverloaded() ? OVERLOAD_RETRY_DELAY_MS : delayMs));
+          if (relay && validators.includes(relay) && relay !== validators.at(-1)) return;
           return repeatAfterFailure(send(), Math.min(2 * delayMs, MAX_RETRY_DELAY_MS));
         });
       runDetached(repeatAfterFailure(first, MIN_RETRY_DELAY_MS));
@@ -278,7 +285,10 @@ export class StatusChecker {
       [check.isDeferred, check.resultAt] = [true, Date.now()];
       throw DEFERRED;
     }
-    const relays = [...sources.listAggregators(), sources.getValidator()];
+    validators.push(sources.getValidator(0));
+    const relays = [...sources.listAggregators(), ...validators];
+    // In a withholding or after an outage of all nodes, every session gets this far. A quorum for each would stall the ledger.
+    const isCongested = () => load === "overloaded" || isOverloaded() || (!check.isNeeded && notSignedCount > 1);
     let turnMs = (MEMBERS_DELAY_MS + check.jitter * MEMBERS_JITTER_MS) / (relays.length - 1);
     if (load === "overloaded") turnMs *= 3;
     else if (check.hasShortTurns || (load === "silent" && this.isExpired)) turnMs = HEDGE_DELAY_MS;
@@ -295,12 +305,12 @@ export class StatusChecker {
           : !laterCount && isDeferrable()
             ? remainingMs
             : 0;
-      // After an outage of all nodes, the members are slow or get no signatures. A quorum for each session would then keep the validators from starting.
-      const overloadMs =
-        !laterCount && !check.isNeeded && (isOverloaded() || notSignedCount > 1)
-          ? (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs - turnMs
-          : 0;
+      const overloadMs = !laterCount && isCongested() ? (1 + check.jitter) * OVERLOAD_TURN_FRACTION * epochMs - turnMs : 0;
       isProven = await runTurn(relay, laterCount <= 1, turnMs, Math.max(spareMs, overloadMs));
+      if (!laterCount && isCongested() && validators.length < MAX_VALIDATOR_RELAYS) {
+        validators.push(sources.getValidator(validators.length));
+        relays.push(getElement(validators, -1));
+      }
     }
     if (!isProven) {
       check.resultAt = Date.now();
