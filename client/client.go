@@ -76,6 +76,7 @@ func (n *Network) NewClient(options Options) (*Client, error) {
 	if options.ContinueAfterViolation {
 		options.Confirmation = cmp.Or(options.Confirmation, ConfirmationWait)
 	}
+	n.clientCount.Add(1)
 	options.Confirmation = cmp.Or(options.Confirmation, DefaultConfirmation)
 	options.MaxOutboxBytes = cmp.Or(options.MaxOutboxBytes, outbox.DefaultLimits().MaxBytes)
 	options.RetainedOperations = cmp.Or(options.RetainedOperations, defaultRetainedOperations)

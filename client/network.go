@@ -42,6 +42,8 @@ type Network struct {
 	deliveryLimiter routing.Limiter
 	roundTrip       routing.RoundTrip
 	directPosts     *rate.Limiter
+	// clientCount includes the closed clients.
+	clientCount atomic.Int64
 	// current is the directory's latest known log.
 	current          atomic.Pointer[auditedLog]
 	refresh          sharedFetch[*ledgerState]

@@ -13,8 +13,11 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
+// A call is held after heldCallDelay and its round trip, which adds at most as much.
+const heldCallDelay = 250 * time.Millisecond
+
 // extendRelayTimeout allows for a connection that is busy or closed. It adds at most
-// session.RelayTimeout, because the provider can inflate the round trip to make an attestation miss its window.
+// session.RelayTimeout, because the provider can inflate the round trip to make an attestation miss its window, or a read its fallback.
 func (n *Network) extendRelayTimeout(timeout time.Duration) time.Duration {
 	return min(n.roundTrip.ExtendTimeout(timeout), timeout+session.RelayTimeout)
 }
@@ -27,7 +30,20 @@ func (l *auditedLog) callRelay(ctx context.Context, timeout time.Duration, affin
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return relayNode{l.nodeSet.Load().provider.Load().GetCurrentServer(affinity)}.callWire(ctx, route, request, response)
+	server := l.nodeSet.Load().provider.Load().GetCurrentServer(affinity)
+	defer l.network.watchRelayedCall(server)()
+	return relayNode{server}.callWire(ctx, route, request, response)
+}
+
+// watchRelayedCall keeps a call to server from waiting behind one of another client, until stop. A Network with one client
+// leaves a second connection to its dial budget, because in a stall each of many such sessions would open one.
+func (n *Network) watchRelayedCall(server *routing.Node) (stop func() bool) {
+	if n.clientCount.Load() < 2 {
+		return func() bool { return false }
+	}
+	roundTrip, _ := n.roundTrip.Get()
+	delay := min(roundTrip, heldCallDelay) + heldCallDelay
+	return time.AfterFunc(delay, func() { server.BypassHeldCall(delay) }).Stop
 }
 
 // listMembers returns group in the order in which a session asks it. Members that are connected or being dialed

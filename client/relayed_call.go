@@ -97,6 +97,8 @@ func (c relayedCall[T]) askRelay(ctx context.Context, relay int, listMembers fun
 			return outcome
 		}
 		node = members[relay-1]
+	} else {
+		defer c.log.network.watchRelayedCall(node)()
 	}
 	// The node's health stays as it is, because a failure is usually that of other aggregators.
 	encoded, err := node.Client.Call(ctx, c.route, c.request)

@@ -82,9 +82,9 @@ func (l *auditedLog) newBalancer(nodes *nodeSet, edges, servers []*routing.Node)
 // pollStatus looks for new servers until callEnded, because those of a retired log refuse a call before the ledger shows its successor.
 func (n *Network) pollStatus(callEnded <-chan struct{}) {
 	for {
-		// The interval includes the check, whose wait for a busy provider would move the second one past the call's timeout.
-		nextPoll := time.After(n.genesis.Ledger.EpochDuration() / status.FailureCheckDivisor)
-		n.status.checkAfterFailure(n.ctx)
+		// At twice the tracker's rate, its burst puts a second check into the middle of the call's timeout.
+		n.status.startAfterFailure()
+		nextPoll := time.After(n.genesis.Ledger.EpochDuration() / status.FailureCheckDivisor / 2)
 		select {
 		case <-callEnded:
 			return

@@ -75,8 +75,10 @@ func TestRefusedCallReachesASuccessorThatAppearsLater(t *testing.T) {
 	defer network.Close()
 	c := must(network.NewClient(client.Options{ManualAttestation: true}))
 	f.intercept(failWith(protocol.CodeUnavailable), f.servers...)
+	ctx, cancel := context.WithTimeout(f.ctx, 8900*time.Millisecond) // A check at the tracker's steady rate would start after 9 s.
+	defer cancel()
 	result := make(chan error)
-	go func() { result <- getError(c.Get(f.ctx, "alice/key")) }()
+	go func() { result <- getError(c.Get(ctx, "alice/key")) }()
 	time.Sleep(3 * time.Second) // The call's first status check finds no successor.
 	f.restartWithSuccessor(protocoltest.NewLog())
 	expectError(t, <-result, nil)

@@ -27,6 +27,23 @@ func (c *Client) ReplaceIfSilent(duration time.Duration) {
 	}
 }
 
+// BypassHeldCall opens a second HTTP connection for the calls that wait behind one that the only connection has owed for duration.
+func (c *Client) BypassHeldCall(duration time.Duration) {
+	pool, isHTTP := c.pool.(*httpPool)
+	if !isHTTP {
+		return
+	}
+	pool.mutex.Lock()
+	defer pool.mutex.Unlock()
+	for conn := range pool.open {
+		if len(pool.open)+pool.dialCount > 1 || conn.shortCallTime.IsZero() || time.Since(conn.shortCallTime) < duration {
+			return
+		}
+		pool.recallPipelinedCalls(conn)
+		pool.dialAtOnce()
+	}
+}
+
 // IsDialing reports whether an HTTP connection is being opened.
 func (c *Client) IsDialing() bool {
 	pool, isHTTP := c.pool.(*httpPool)
