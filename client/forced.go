@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// forceRoundTimeout bounds the wait for the members' responses, besides its round trips.
-	forceRoundTimeout = time.Second
-	// lateMemberTimeout bounds that wait once a quorum has responded. It has no round trips, because the provider can inflate their estimate.
+	// A round's timeout doubles between these bounds while no quorum responds. It ignores the estimate of a round trip, which the provider controls.
+	minForceRoundTimeout, maxForceRoundTimeout = 4 * time.Second, 16 * time.Second
+	// lateMemberTimeout bounds a round once a quorum has responded.
 	lateMemberTimeout = time.Second
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
@@ -32,6 +32,8 @@ type forcingDriver struct {
 	timer *time.Timer
 	// failureCount selects among the configuration in force and the scheduled ones.
 	failureCount int
+	// roundTimeout is 0 unless the latest round got no quorum.
+	roundTimeout time.Duration
 }
 
 // scheduleForcing replaces the time of the next pollForcing. The caller holds the mutex.
@@ -53,7 +55,7 @@ func (c *Client) pollForcing() {
 		c.detectSuspension()
 		polled := c.handleOutboxEvent(outbox.PollForcing{IsResendPaused: c.isResendPaused()})
 		for _, round := range polled.Rounds {
-			go c.runForceRound(c.log, round, o.forcing.failureCount)
+			go c.runForceRound(c.log, round, o.forcing.failureCount, max(o.forcing.roundTimeout, minForceRoundTimeout))
 		}
 		if polled.WakeAt != 0 && !polled.WakesForcing {
 			c.scheduleForcing(polled.WakeAt - routing.ReadUptime())
@@ -62,7 +64,7 @@ func (c *Client) pollForcing() {
 }
 
 // runForceRound asks the members of log, and commits the copy that the outbox signs for their answer.
-func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failureCount int) {
+func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failureCount int, roundTimeout time.Duration) {
 	runLookup := func(timeout time.Duration, lookUp func(context.Context)) {
 		ctx, cancel := context.WithTimeout(c.network.ctx, timeout)
 		defer cancel()
@@ -75,7 +77,9 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 		Deletion: round.Deletion, Quorum: cosigners.Group.Quorum(), VersionSkip: protocol.SelectForcedVersion(0, rand.New(rand.NewChaCha8(protocol.GenerateHash()))),
 	}
 	request := round.NewRequest(log.ID, protocol.GenerateHash())
-	answer.Responses = c.network.askMembers(cosigners, request, func(responses []protocol.ForceResponse) bool { return round.IsDecided(responses, answer.Quorum) })
+	answer.Responses = c.network.askMembers(cosigners, request, roundTimeout, func(responses []protocol.ForceResponse) bool {
+		return round.IsDecided(responses, answer.Quorum)
+	})
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {
 		runLookup(c.network.roundTrip.ExtendTimeout(LookupTimeout), c.network.status.checkAfterFailure)
@@ -84,8 +88,8 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	}
 	var isClosed bool
 	c.changeOutbox(func(o *outboxDriver) {
-		if hasFailed {
-			o.forcing.failureCount = failureCount + 1
+		if o.forcing.roundTimeout = 0; hasFailed {
+			o.forcing.failureCount, o.forcing.roundTimeout = failureCount+1, min(2*roundTimeout, maxForceRoundTimeout)
 		}
 		if isClosed = c.closed; !isClosed {
 			c.detectSuspension()
@@ -97,14 +101,14 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	}
 }
 
-// askMembers returns the verified responses that arrive before isDecided accepts them, or in time.
-func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.ForceRequest, isDecided func([]protocol.ForceResponse) bool) (responses []protocol.ForceResponse) {
+// askMembers returns the verified responses that arrive before isDecided accepts them, or within timeout.
+func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.ForceRequest, timeout time.Duration, isDecided func([]protocol.ForceResponse) bool) (responses []protocol.ForceResponse) {
 	members, err := n.getNodes(cosigners.Group)
 	if err != nil {
 		return nil
 	}
 	// A late member still gets the request.
-	callCtx, cancel := context.WithTimeout(n.ctx, n.roundTrip.ExtendTimeout(forceRoundTimeout))
+	callCtx, cancel := context.WithTimeout(n.ctx, timeout)
 	encoded, arrivals := wire.Encode(request), make(chan *protocol.ForceResponse, len(members))
 	var calls sync.WaitGroup
 	for index, member := range members {

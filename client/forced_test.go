@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -8,17 +9,15 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// The provider has inflated the estimate of a round trip. One member is ahead of the others, so the claims of a quorum do not decide the query.
-func TestDeletionIsForcedWithASilentMemberAndAnInflatedRoundTrip(t *testing.T) {
-	f := newFixture(t)
+// startForcingLog starts a log whose members claim versions for every key. The client's estimate of a round trip is roundTrip.
+func (f *fixture) startForcingLog(roundTrip time.Duration, versions ...uint64) (servers, members []*mockNode) {
 	f.startFormat2Log()
-	f.network = must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: 2 * time.Second}))
-	defer f.network.Close()
+	f.network = must(client.NewNetwork(f.genesis, client.NetworkOptions{RoundTrip: roundTrip}))
+	f.t.Cleanup(f.network.Close)
 	must(f.network.GetProgress(f.ctx))
-	var servers, members []*mockNode
 	f.change(func() {
 		_, members = f.findCosigners()
-		for index, version := range []uint64{1, 1, 2, 1} {
+		for index, version := range versions {
 			members[index].keyState = &protocol.KeyState{Version: version, RegistrationVersion: 1, WriteNonce: format2Nonce}
 		}
 		for _, node := range f.nodes {
@@ -27,8 +26,28 @@ func TestDeletionIsForcedWithASilentMemberAndAnInflatedRoundTrip(t *testing.T) {
 			}
 		}
 	})
+	return servers, members
+}
+
+// One member is ahead of the others, so the claims of a quorum do not decide the query.
+func TestDeletionIsForcedWithASilentMemberAndAnInflatedRoundTrip(t *testing.T) {
+	f := newFixture(t)
+	servers, members := f.startForcingLog(2*time.Second, 1, 1, 2, 1)
 	f.intercept(onRoute(protocol.RouteRead, stallCall), servers...)
 	f.intercept(onRoute(protocol.RouteForce, stallCall), members[3])
+	_, err := f.newClient(client.Options{Publisher: "alice"}).Delete(f.ctx, "alice/key")
+	expectError(t, err, client.ErrDeletionForced)
+}
+
+func TestDeletionIsForcedWithASlowQuorumAndAShortRoundTrip(t *testing.T) {
+	f := newFixture(t)
+	servers, members := f.startForcingLog(time.Microsecond, 1, 1, 1, 1)
+	f.intercept(onRoute(protocol.RouteRead, failWith(protocol.CodeForbidden)), servers...)
+	f.intercept(failWith(protocol.CodeUnavailable), members[3])
+	f.intercept(onRoute(protocol.RouteForce, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		time.Sleep(1500 * time.Millisecond)
+		return answer()
+	}), members[2])
 	_, err := f.newClient(client.Options{Publisher: "alice"}).Delete(f.ctx, "alice/key")
 	expectError(t, err, client.ErrDeletionForced)
 }

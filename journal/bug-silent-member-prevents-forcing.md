@@ -12,8 +12,10 @@
 - Otherwise the round ends 1 s after its quorum, whatever the estimate.
 - The lookups before a revocation and before a signature take at most 4 s, where the provider could make it 8. A read from the members asks the fourth after at most 1 s.
 
+**The other direction.** The same test then kept the estimate near 0 with fast answers. A quorum whose third member took 1.2 s missed every round, and the deletion was never forced. A round now has 4 s, which double up to 16 s while no quorum responds, and ignores the estimate.
+
 **Rejected.** Ending every query at its quorum: a faulty member and a lagging one would then select an old version in each round. A second estimate for the members: a faulty one could inflate that.
 
-**Cost.** On a link with a round trip above 1 s, a fallback read goes to all four members.
+**Cost.** On a link with a round trip above 1 s, a fallback read goes to all four members. If the members in force are silent, the client tries a scheduled configuration after 4 s instead of about 1.
 
-**Tests.** `TestQueryIsDecidedWithoutASilentMember`, `TestDeletionIsForcedWithASilentMemberAndAnInflatedRoundTrip` and `force-round.test.ts`.
+**Tests.** `TestQueryIsDecidedWithoutASilentMember`, `TestDeletionIsForcedWithASilentMemberAndAnInflatedRoundTrip`, `TestDeletionIsForcedWithASlowQuorumAndAShortRoundTrip` and `force-round.test.ts`.

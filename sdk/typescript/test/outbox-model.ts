@@ -103,7 +103,7 @@ export class Model {
     this.#tabs = Array.from({ length: this.provider.drawFault("tabs", 1) ? 3 : 1 }, () => this.openTab());
   }
 
-  openTab(recordsStatuses = true, publicKey = this.provider.publisherKey) {
+  openTab(recordsStatuses = true, publicKey = this.provider.publisherKey, forcesDeletions = true) {
     const { provider } = this;
     const scope = new Scope();
     this.#tabScopes.push(scope);
@@ -142,6 +142,7 @@ export class Model {
       if (status.state === "receipted") this.#receiptedStatuses.set(status.operationId, status);
       if (status.state === "withdrawn") this.#receiptedStatuses.delete(status.operationId);
       if (status.state === "withdrawn") this.#withdrawnIds.add(status.operationId);
+      if (status.state === "superseded") this.#recordReplacedLog(outbox.storedRecords.get(status.operationId));
       reportedStatuses.set(status.operationId, status);
       if (recordsStatuses) this.#recordStatus(status);
     };
@@ -161,7 +162,10 @@ export class Model {
     };
     const onError = (error: unknown) =>
       this.#check(error instanceof TallyrodError || error === STORE_ERROR, `the forcing throws ${String(error)}`);
-    runDetached(forceDeletions(context, outbox, sender, (parent, round) => askModelMembers(provider, parent, round, checkOffer), onError));
+    if (forcesDeletions)
+      runDetached(
+        forceDeletions(context, outbox, sender, (parent, round) => askModelMembers(provider, parent, round, checkOffer), onError),
+      );
     return { context, scope, outbox, sender, publisher: new Publisher(context, exchanger, outbox, sender) };
   }
 
@@ -375,11 +379,12 @@ export class Model {
     return changes;
   }
 
-  /** A deletion with a copy has no provable outcome if another client has passed its limit, or the holder of its version is pruned. */
+  /** A deletion with a copy has no provable outcome if another client or a later deletion has passed its limit, or the holder of its version is pruned. */
   #mayAbandonCopy({ key, operationId }: WriteStatus): boolean {
     const forcedVersion = this.#forcedVersions.get(operationId);
     const hasForeignWrite = this.provider.listRecords(key).some((record) => record.registrationVersion === 0);
-    return forcedVersion !== undefined && (hasForeignWrite || forcedVersion <= (this.provider.prunedVersions.get(key) ?? 0));
+    const isLimitFixed = hasForeignWrite || this.#precedingWrites.has(operationId);
+    return forcedVersion !== undefined && (isLimitFixed || forcedVersion <= (this.provider.prunedVersions.get(key) ?? 0));
   }
 
   #drawElement<T>(elements: readonly T[]): T {
@@ -501,6 +506,13 @@ export class Model {
     const { write, isQueued: mayMoveDown, knownVersion } = convertEntry(decode(OutboxEntry, stored), false);
     const previousBound = this.#lowestRestoredVersions.get(write.operationId) ?? Infinity;
     this.#lowestRestoredVersions.set(write.operationId, Math.min(previousBound, mayMoveDown ? knownVersion + 1 : write.version));
+  }
+
+  /** In a successor, the original of a restored store can move a sent write down too. */
+  #recordReplacedLog(record: WriteRecord | undefined): void {
+    const lowestVersion = record?.isUnconditional && this.#lowestRestoredVersions.get(record.write.operationId);
+    if (lowestVersion && record.write.binding?.nonce !== this.provider.log.getBinding()?.nonce)
+      this.#lowestRestoredVersions.set(record.write.operationId, Math.min(lowestVersion, record.knownVersion + 1));
   }
 
   #recordStatus(status: WriteStatus): void {

@@ -13,17 +13,27 @@ import { finishRound, type ForceRound, isRoundDecided, pollForcing } from "./out
 import type { OutboxStore } from "./outbox-store.js";
 import type { Sender } from "./send.js";
 
-const ROUND_TIMEOUT_MS = 1000;
-/** Bounds a round once a quorum has responded. It has no round trips, because the provider can inflate their estimate. */
+/** A round's timeout doubles between these bounds while no quorum responds. It ignores the estimate of a round trip, which the provider controls. */
+const MIN_ROUND_TIMEOUT_MS = 4000;
+const MAX_ROUND_TIMEOUT_MS = 16_000;
+/** Bounds a round once a quorum has responded. */
 const LATE_MEMBER_TIMEOUT_MS = 1000;
 /** The pause after a failure of the store. */
 const RETRY_DELAY_MS = 1000;
 
 /** Asks the members of the configuration that `failureCount` selects among the one in force and the scheduled ones. */
-export type AskMembers = (scope: Scope, round: ForceRound, failureCount: number) => Promise<Omit<MemberAnswer, "versionSkip">>;
+export type AskMembers = (
+  scope: Scope,
+  round: ForceRound,
+  failureCount: number,
+  timeoutMs: number,
+) => Promise<Omit<MemberAnswer, "versionSkip">>;
 
 /** Returns the verified responses that arrive in time, or before they decide `round`. A late member still gets the request. */
-export async function askMembers(network: Network, ...[parent, round, failureCount]: Parameters<AskMembers>): ReturnType<AskMembers> {
+export async function askMembers(
+  network: Network,
+  ...[parent, round, failureCount, timeoutMs]: Parameters<AskMembers>
+): ReturnType<AskMembers> {
   const { log, nodes } = network;
   network.prefetchStatus();
   if (log.id !== round.logId) return { claims: [], quorum: 0 };
@@ -44,7 +54,7 @@ export async function askMembers(network: Network, ...[parent, round, failureCou
           else if (claims.length === quorum) runDetached(scope.sleep(LATE_MEMBER_TIMEOUT_MS).then(resolve));
         }),
       );
-    parent.run(askAll, { timeoutMs: nodes.roundTrip.extendTimeout(ROUND_TIMEOUT_MS) }).then(resolve, reject);
+    parent.run(askAll, { timeoutMs }).then(resolve, reject);
   });
   if (claims.length < quorum) runDetached(network.checkStatusAfterFailure());
   return { claims: [...claims], quorum };
@@ -58,10 +68,11 @@ export async function forceDeletions(
   ask: AskMembers,
   onError: (error: unknown) => void,
 ): Promise<void> {
-  let failureCount = 0;
+  let [failureCount, timeoutMs] = [0, MIN_ROUND_TIMEOUT_MS];
   const runRound = async (round: ForceRound) => {
-    const initialFailureCount = failureCount;
-    const { claims, quorum } = await ask(scope, round, failureCount);
+    const [initialFailureCount, initialTimeoutMs] = [failureCount, timeoutMs];
+    const { claims, quorum } = await ask(scope, round, failureCount, timeoutMs);
+    timeoutMs = claims.length < quorum ? Math.min(2 * initialTimeoutMs, MAX_ROUND_TIMEOUT_MS) : MIN_ROUND_TIMEOUT_MS;
     if (claims.length < quorum) failureCount = Math.max(failureCount, initialFailureCount + 1);
     const versionSkip = MAX_FORCED_SKIP / 4 + (parseInt(generateRandomHex(4), 16) % (MAX_FORCED_SKIP / 2));
     await sender.commitEvent(scope, (core) => finishRound(core, round.deletionId, { claims, quorum, versionSkip }), true);
