@@ -29,11 +29,11 @@ func (l *lostHashGroups) countGroups() (groupCount int) {
 	return groupCount
 }
 
-// newHashArchive returns the reader of the bucket's log hashes, which repairs a lost group.
+// newHashArchive returns the reader of the bucket's log hashes, which repairs a lost or corrupt group.
 func (r *replica) newHashArchive(ctx context.Context) directory.HashArchive {
 	readArchive := r.bucket.NewRepairingHashArchive(ctx, r.fetchHashGroup)
-	return func(group uint64, offset, byteCount int) ([]byte, error) {
-		content, err := readArchive(group, offset, byteCount)
+	return func(group uint64, offset, byteCount int, verify func([]byte) error) ([]byte, error) {
+		content, err := readArchive(group, offset, byteCount, verify)
 		if err == nil {
 			r.lostHashes.groups.Delete(group)
 		}

@@ -31,8 +31,8 @@ const (
 	auditTileCount = 256
 )
 
-// HashArchive returns byteCount bytes of a group from offset on.
-type HashArchive func(group uint64, offset, byteCount int) ([]byte, error)
+// HashArchive returns byteCount bytes of a group from offset on. verify tells it whether that content is corrupt.
+type HashArchive func(group uint64, offset, byteCount int, verify func(content []byte) error) ([]byte, error)
 
 // loadClass separates the loads that a verdict needs from those that anyone can cause.
 type loadClass int
@@ -111,7 +111,7 @@ func (s *Store) startTileLoad(err error, class loadClass) *tileLoad {
 }
 
 func (s *Store) loadTile(missing *archivedError, class loadClass) error {
-	bottomRow, err := s.readArchivedTiles(missing.id.index, 1)
+	bottomRow, err := s.readArchivedTiles(missing.tree, missing.id.index, 1)
 	if err != nil {
 		return err
 	}
@@ -126,19 +126,41 @@ func (s *Store) loadTile(missing *archivedError, class loadClass) error {
 }
 
 // readArchivedTiles returns the unverified hashes of tileCount tiles of one group.
-func (s *Store) readArchivedTiles(firstIndex uint64, tileCount int) (tileHashes, error) {
+func (s *Store) readArchivedTiles(tree *hashTree, firstIndex uint64, tileCount int) (tileHashes, error) {
 	if s.options.HashArchive == nil {
 		return nil, api.ErrHashesArchived
 	}
-	content, err := s.options.HashArchive(firstIndex/TileWidth, int(firstIndex%TileWidth)*tileBytes, tileCount*tileBytes)
+	content, err := s.options.HashArchive(firstIndex/TileWidth, int(firstIndex%TileWidth)*tileBytes, tileCount*tileBytes, func(content []byte) error {
+		return tree.verifyTiles(firstIndex, tileCount, content)
+	})
 	if err != nil || len(content) != tileCount*tileBytes {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "object storage returned %d bytes of tile %d: %v", len(content), firstIndex, err)
 	}
-	hashes := make(tileHashes, 0, tileCount*TileWidth)
+	return decodeTileHashes(content), nil
+}
+
+func decodeTileHashes(content []byte) tileHashes {
+	hashes := make(tileHashes, 0, len(content)/len(protocol.Hash{}))
 	for hash := range slices.Chunk(content, len(protocol.Hash{})) {
 		hashes = append(hashes, protocol.Hash(hash))
 	}
-	return hashes, nil
+	return hashes
+}
+
+// verifyTiles returns an error if content is shown not to be the tileCount bottom tiles from firstIndex on.
+func (t *hashTree) verifyTiles(firstIndex uint64, tileCount int, content []byte) error {
+	if len(content) != tileCount*tileBytes {
+		return fmt.Errorf("tiles from index %d have %d bytes; expected %d", firstIndex, len(content), tileCount*tileBytes)
+	}
+	id := tileID{0, firstIndex}
+	for encoded := range slices.Chunk(content, tileBytes) {
+		// A failure to read the parent says nothing about content.
+		if root, err := t.readNode(id.getRoot()); err == nil && expandTile(id, decodeTileHashes(encoded), protocol.Frontier{}).nodes[1] != root {
+			return fmt.Errorf("tile %d does not hash to its parent node", id.index)
+		}
+		id.index++
+	}
+	return nil
 }
 
 // RetryWithHashes calls read, and again after loading each archived tile that it has needed.
@@ -262,7 +284,7 @@ func (s *Store) readStoredTile(current *dataset, id tileID, groups map[uint64]ti
 	}
 	group := id.index / TileWidth
 	if groups[group] == nil {
-		if groups[group], err = s.readArchivedTiles(group*TileWidth, TileWidth); err != nil {
+		if groups[group], err = s.readArchivedTiles(current.hashes, group*TileWidth, TileWidth); err != nil {
 			return nil, err
 		}
 	}

@@ -17,7 +17,7 @@ func TestOldMessagesWithArchivedHashesDoNotStopAFollower(t *testing.T) {
 	p := newProvider(t)
 	var group []byte
 	var isBucketUp atomic.Bool
-	p.hashArchive = func(_ uint64, offset, byteCount int) ([]byte, error) {
+	p.hashArchive = func(_ uint64, offset, byteCount int, _ func([]byte) error) ([]byte, error) {
 		if !isBucketUp.Load() {
 			return nil, errDown
 		}

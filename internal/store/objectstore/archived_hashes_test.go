@@ -41,3 +41,46 @@ func TestArchivedEntriesAreReadAfterTheirHashesAreArchived(t *testing.T) {
 		t.Fatalf("the page has %d entries and error %v; expected those up to index %d", len(response.Entries), err, directory.ArchiveEntries)
 	}
 }
+
+func TestCorruptHashGroupIsRepaired(t *testing.T) {
+	const damagedIndex = directory.HashGroupEntries / 2
+	const offset = damagedIndex * len(protocol.Hash{})
+	flipBit := func(content string) string {
+		return content[:offset] + string([]byte{content[offset] ^ 1}) + content[offset+1:]
+	}
+	readTile := func(store *directory.Store) error {
+		return store.RetryWithHashes(t.Context(), func() error { _, err := store.HeadAt(damagedIndex + 1); return err })
+	}
+	readGroup := func(store *directory.Store) error {
+		_, err := store.AnswerHashGroup(new(api.HashGroupRequest))
+		return err
+	}
+	service := new(memoryService)
+	bucket, log := newMemoryBucket(t, service), protocol.NewLog(protocoltest.NewLog().LogDescriptor, nil)
+	var name any
+	var intact string
+	options := directory.Options{Path: "store", FileSystem: vfs.NewMem(), Log: log, CacheBytes: 1 << 20}
+	options.HashArchive = bucket.NewRepairingHashArchive(t.Context(), func(uint64) ([]byte, error) { return []byte(intact), nil })
+	store, err := directory.Open(options)
+	testutil.RequireNoError(t, err)
+	_, err = store.SequenceAll(make([]directory.Batch, directory.HashGroupEntries+directory.ArchiveEntries), directory.Commit{})
+	testutil.RequireNoError(t, errors.Join(err, store.Prune(store.Size()), bucket.archiveHashes(t.Context(), store, slog.New(slog.DiscardHandler)), store.Close()))
+	for key, content := range service.objects.Range {
+		name, intact = key, content.(string)
+	}
+	for description, test := range map[string]struct {
+		content string
+		read    func(*directory.Store) error
+	}{
+		"a flipped bit in a tile": {flipBit(intact), readTile}, "a flipped bit in a group": {flipBit(intact), readGroup},
+		"a partial tile": {intact[:offset+1], readTile}, "an absent tile": {intact[:offset], readTile},
+	} {
+		service.objects.Store(name, test.content)
+		store, err = directory.Open(options) // No tile is in memory.
+		testutil.RequireNoError(t, err)
+		err = errors.Join(test.read(store), store.Close())
+		if content, _ := service.objects.Load(name); err != nil || content != intact {
+			t.Errorf("%s: the error is %v, and the object is repaired: %t", description, err, content == intact)
+		}
+	}
+}

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"time"
 
+	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
@@ -21,11 +23,19 @@ func formatHashGroupName(group uint64) string {
 
 // NewHashArchive returns the reader of the log hashes that RunHashUploads has stored.
 func (b *Bucket) NewHashArchive(ctx context.Context) directory.HashArchive {
-	return func(group uint64, offset, byteCount int) ([]byte, error) {
+	return func(group uint64, offset, byteCount int, verify func([]byte) error) ([]byte, error) {
 		content, err := b.download(ctx, object{
 			name: formatHashGroupName(group), isRange: true, offset: int64(offset), maxBytes: int64(byteCount),
-			check: func([]byte) error { return nil }, // The store verifies each tile.
+			check: func(content []byte) error {
+				if err := verify(content); err != nil {
+					return fmt.Errorf("%w: %w", errWrongValue, err)
+				}
+				return nil
+			},
 		})
+		if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+			err = fmt.Errorf("%w: the object ends before offset %d", errWrongValue, offset)
+		}
 		if err != nil {
 			b.failures.Inc()
 		}
@@ -33,13 +43,14 @@ func (b *Bucket) NewHashArchive(ctx context.Context) directory.HashArchive {
 	}
 }
 
-// NewRepairingHashArchive is NewHashArchive with a second source. It uploads a missing group again from the verified result of fetchGroup.
+// NewRepairingHashArchive is NewHashArchive with a second source. It uploads a missing or corrupt group again from the verified result of fetchGroup.
 func (b *Bucket) NewRepairingHashArchive(ctx context.Context, fetchGroup func(group uint64) ([]byte, error)) directory.HashArchive {
 	readArchive := b.NewHashArchive(ctx)
 	var repairs singleflight.Group
-	return func(group uint64, offset, byteCount int) ([]byte, error) {
-		if content, err := readArchive(group, offset, byteCount); !errors.Is(err, errMissing) {
-			return content, err
+	return func(group uint64, offset, byteCount int, verify func([]byte) error) ([]byte, error) {
+		stored, readErr := readArchive(group, offset, byteCount, verify)
+		if !isLost(readErr) {
+			return stored, readErr
 		}
 		content, err, _ := repairs.Do(formatHashGroupName(group), func() (any, error) {
 			content, err := fetchGroup(group)
@@ -49,7 +60,7 @@ func (b *Bucket) NewRepairingHashArchive(ctx context.Context, fetchGroup func(gr
 			return content, err
 		})
 		if err != nil {
-			return nil, fmt.Errorf("%w, and %w", errMissing, err)
+			return nil, fmt.Errorf("%w, and %w", readErr, err)
 		}
 		return content.([]byte)[offset:][:byteCount], nil
 	}

@@ -64,7 +64,11 @@ func (s *memoryService) RoundTrip(request *http.Request) (*http.Response, error)
 	} else if content, found := s.objects.Load(request.URL.Path); found && !s.refusesReads {
 		var first, last int
 		if _, err := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &first, &last); err == nil {
-			content = content.(string)[first : last+1]
+			if first >= len(content.(string)) {
+				response.StatusCode = http.StatusRequestedRangeNotSatisfiable
+				return response, nil
+			}
+			content = content.(string)[first:min(last+1, len(content.(string)))]
 		}
 		response.Body = io.NopCloser(linkReader{strings.NewReader(content.(string)), s.link, request})
 	} else {
