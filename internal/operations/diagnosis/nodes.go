@@ -15,7 +15,7 @@ func (d *Diagnosis) checkServers(o *Observation) {
 		if report.Status == nil {
 			failures = append(failures, report.URL+" is unreachable")
 		} else if report.Status.Reason != "" {
-			failures = append(failures, fmt.Sprintf("%s reports %.200q", report.URL, report.Status.Reason))
+			failures = append(failures, fmt.Sprintf("%s reports %.1024q", report.URL, report.Status.Reason))
 		}
 	}
 	if serving, _ := splitReports(o.Servers, func(status *server.Status) bool { return status.Reason == "" && status.Role != roleEdge }); len(serving) == 0 {
@@ -119,7 +119,7 @@ func (d *Diagnosis) checkReadiness(o *Observation) {
 func describeUnreadyNodes[Status any](o *Observation, reports []Report[Status], isWorking func(*Status) bool) (failures urlList) {
 	for _, report := range reports {
 		if reason := o.NotReadyReasons[report.URL]; reason != "" && report.Status != nil && isWorking(report.Status) {
-			failures = append(failures, fmt.Sprintf("%s reports %.200q", report.URL, reason))
+			failures = append(failures, fmt.Sprintf("%s reports %.1024q", report.URL, reason))
 		}
 	}
 	return failures
