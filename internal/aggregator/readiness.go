@@ -51,7 +51,7 @@ func (a *aggregator) findMissingData(view *ledgerView) string {
 		return "replaying the saved log"
 	}
 	inventory := a.log.GetInventory()
-	switch missingCount := inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() }); {
+	switch missingCount := inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() || item.LogSize <= saved.Size }); {
 	case !view.needsValues(a.log.self):
 	case inventory.CountItems(func(item *values.Item) bool { return item.IsAbsent }) > 0:
 		return "fetching the saved values"
