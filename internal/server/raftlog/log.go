@@ -77,7 +77,7 @@ func (l *Log) load() error {
 	}
 	applied := l.options.Applied
 	l.encoder.checksum, l.state = replayed.checksum, replayed.state
-	l.preallocateSpare()
+	l.preallocateSpare(true)
 	if !replayed.contains(applied) {
 		l.state = &raftpb.HardState{Term: new(max(l.state.GetTerm(), applied.Term)), Vote: new(l.state.GetVote()), Commit: &applied.Index}
 		return l.Reset(applied)

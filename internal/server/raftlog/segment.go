@@ -119,7 +119,8 @@ func (l *Log) syncDirectory(path string) error {
 
 // preallocateSpare fills the next segment with zeros in the background.
 // Overwriting allocated blocks spares each fdatasync a file system journal commit.
-func (l *Log) preallocateSpare() {
+// If isAwaited, the log has no other sync to delay, and the zeros are synced once.
+func (l *Log) preallocateSpare(isAwaited bool) {
 	spare := make(chan error, 1)
 	l.spare = spare
 	go func() {
@@ -132,7 +133,7 @@ func (l *Log) preallocateSpare() {
 		zeros := make([]byte, min(l.segmentBytes, preallocationStepBytes))
 		for byteCount := int64(0); byteCount < l.segmentBytes && err == nil; byteCount += int64(len(zeros)) {
 			clear(zeros) // A vfs.File may modify the slice that it writes.
-			if _, err = file.Write(zeros); err == nil {
+			if _, err = file.Write(zeros); err == nil && !isAwaited {
 				err = file.SyncData()
 			}
 		}
@@ -144,7 +145,7 @@ func (l *Log) preallocateSpare() {
 func (l *Log) startSegment() (err error) {
 	if err = <-l.spare; err != nil {
 		// The attempt is as old as the active segment, and a disk that was full then may have space now.
-		l.preallocateSpare()
+		l.preallocateSpare(true)
 		err = <-l.spare
 	}
 	if err != nil {
@@ -172,7 +173,7 @@ func (l *Log) startSegment() (err error) {
 	if err := l.options.FileSystem.Rename(l.getPath(spareName), l.getSegmentPath(l.active.number)); err != nil {
 		return err
 	}
-	l.preallocateSpare()
+	l.preallocateSpare(false)
 	return l.syncDirectory(l.options.Path)
 }
 
