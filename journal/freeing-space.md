@@ -34,9 +34,12 @@ A replica that started normally on a nearly full disk would catch up, and fill i
 
 A start writes a manifest and a new file of each log. Opening read-only would serve a migration, but free nothing. Ballast does both. It is allocated beyond the end of an empty file, so backups do not copy it.
 
+At first the ballast was 32 MiB, and a step could take half of the free space. So pruning waited for the operator if the oldest file of 64 MiB had over 16 MiB of current values. The ballast is now 96 MiB and a step may take three quarters, which leaves 10 MiB for the start.
+Releasing a file in parts, by punching holes, would need no more ballast. It was not built, because a start would have to tell a hole from corruption. The test is `TestLongPruneCopiesAFileOfCurrentValuesWithOnlyTheBallastFree`, at the real sizes.
+
 ## Not solved
 
-If the oldest file has more current bytes than half of the free space, pruning waits for the operator. With only the ballast free, that is 16 MiB of a 64 MiB file. Validators have no reserve.
+Pruning waits for the operator if the other program takes the released ballast too. Validators have no reserve.
 
 ## Measured
 

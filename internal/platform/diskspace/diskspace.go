@@ -15,7 +15,8 @@ const (
 	reserveDivisor  = 4
 
 	ballastFileName = "ballast"
-	maxBallastBytes = 32 << 20
+	// MaxBallastBytes suffices for a start, and for a copy of the current values in one file of the commit log.
+	MaxBallastBytes = 96 << 20
 )
 
 // Usage is one measurement of a disk.
@@ -46,7 +47,7 @@ func (u Usage) HasRecovered() bool { return u.FreeBytes >= u.ReserveBytes/2 }
 // A node needs those blocks to start on a disk that another program has filled. Only Linux allocates them.
 func UpdateBallast(fileSystem vfs.FS, directory string) error {
 	usage, err := Measure(fileSystem, directory)
-	path, byteCount := fileSystem.PathJoin(directory, ballastFileName), min(maxBallastBytes, usage.ReserveBytes/4)
+	path, byteCount := fileSystem.PathJoin(directory, ballastFileName), min(MaxBallastBytes, usage.ReserveBytes/4)
 	switch {
 	case err != nil:
 		return err

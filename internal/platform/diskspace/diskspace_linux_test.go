@@ -25,13 +25,13 @@ func TestBallastIsReleasedOnlyOnAFullDiskAndReturnsOnlyWithRoom(t *testing.T) {
 	for _, step := range []struct {
 		freeBytes  uint64
 		hasBallast bool
-	}{{MaxReserveBytes, true}, {maxBallastBytes, true}, {0, false}, {0, false}, {2 * maxBallastBytes, false}, {MaxReserveBytes, true}} {
+	}{{MaxReserveBytes, true}, {MaxBallastBytes, true}, {0, false}, {0, false}, {2 * MaxBallastBytes, false}, {MaxReserveBytes, true}} {
 		testutil.RequireNoError(t, UpdateBallast(sizedFileSystem{vfs.Default, step.freeBytes}, directory))
 		var info syscall.Stat_t
 		if err := syscall.Stat(filepath.Join(directory, ballastFileName), &info); !errors.Is(err, syscall.ENOENT) {
 			testutil.RequireNoError(t, err)
 		}
-		if actual := info.Blocks*512 >= maxBallastBytes; actual != step.hasBallast || info.Size != 0 {
+		if actual := info.Blocks*512 >= MaxBallastBytes; actual != step.hasBallast || info.Size != 0 {
 			t.Errorf("with %d free bytes the ballast has %d blocks and size %d", step.freeBytes, info.Blocks, info.Size)
 		}
 	}

@@ -1,26 +1,30 @@
 package directory
 
 import (
-	"fmt"
+	"sync"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/platform/diskspace"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
-// The oldest file of the commit log has only current values, and more of them than half of the free space.
-func TestPruneCopiesAFileOfCurrentValuesWithLittleFreeSpace(t *testing.T) {
+// The disk is large enough for full files of the commit log, and the oldest one has only current values.
+func TestLongPruneCopiesAFileOfCurrentValuesWithOnlyTheBallastFree(t *testing.T) {
+	testutil.RequireLongTests(t)
 	t.Parallel()
-	disk := newSmallDisk(16 << 20)
-	disk.FS = disk.files // Only the reported free space is small, so that no flush fails.
-	f := fillDisk(t, disk, 1<<20, 256<<10)
+	const (
+		totalBytes = 8 * diskspace.MaxReserveBytes
+		fileBytes  = diskspace.MaxReserveBytes / reserveFileCount
+		startBytes = 8 << 20
+	)
+	disk := newSmallDisk(totalBytes)
+	disk.linkedPaths = new(sync.Map) // Pebble links the tables that it ingests.
+	f := fillDisk(t, disk, 1<<20, totalBytes-fileBytes*9/8)
+	disk.setForeignBytes(disk.measureFreeBytes() - (diskspace.MaxBallastBytes - startBytes))
 	testutil.RequireNoError(t, f.store.Prune(f.store.Size()))
-	disk.mutex.Lock()
-	disk.totalBytes *= 4 // Compactions wait for free space.
-	disk.mutex.Unlock()
+	disk.setForeignBytes(0) // Compactions wait for free space.
 	f.checkRecords(f.store)
-	var err error
 	if status := f.store.GetStatus(); status.FirstIndex != status.Head.Size {
-		err = fmt.Errorf("the first index is %d; expected %d", status.FirstIndex, status.Head.Size)
+		t.Errorf("the first index is %d; expected %d", status.FirstIndex, status.Head.Size)
 	}
-	testutil.ExpectFailure(t, err)
 }

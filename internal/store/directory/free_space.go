@@ -84,7 +84,7 @@ func (s *Store) pruneInSteps(pruned *dataset, belowIndex uint64) (files obsolete
 	}
 }
 
-// storeBelow takes one step for the writes below index end that no write below size replaces, unless they need over half of the free space.
+// storeBelow takes one step for the writes below index end that no write below size replaces, unless they need over 3/4 of the free space.
 func (d *deferredRecords) storeBelow(size, end uint64, run func(*rotationStep) error) error {
 	d.storeMutex.Lock()
 	defer d.storeMutex.Unlock()
@@ -102,8 +102,8 @@ func (d *deferredRecords) storeBelow(size, end uint64, run func(*rotationStep) e
 	}
 	if usage, err := d.database.measureDisk(); err != nil {
 		return err
-	} else if byteCount > usage.FreeBytes/2 {
-		d.database.options.Logger.Errorf("%s: pruning needs %d free bytes to copy the current records; the disk has %d", d.database.path, 2*byteCount, usage.FreeBytes)
+	} else if requiredBytes := byteCount * 4 / 3; requiredBytes > usage.FreeBytes {
+		d.database.options.Logger.Errorf("%s: pruning needs %d free bytes to copy the current records; the disk has %d", d.database.path, requiredBytes, usage.FreeBytes)
 		return nil
 	}
 	if err := run(step); err != nil {

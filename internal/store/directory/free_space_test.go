@@ -25,11 +25,26 @@ type smallDisk struct {
 
 	mutex                      sync.Mutex
 	totalBytes, leastFreeBytes int64
+	// foreignBytes are those of another program.
+	foreignBytes int64
+	// linkedPaths, unless nil, has the files with a second hard link, which countBytes then omits.
+	linkedPaths *sync.Map
+}
+
+func (d *smallDisk) setForeignBytes(byteCount int64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.foreignBytes = byteCount
 }
 
 func newSmallDisk(totalBytes int64) *smallDisk {
 	d := &smallDisk{files: crashdisk.New(), totalBytes: totalBytes, leastFreeBytes: totalBytes}
 	d.FS = errorfs.Wrap(d.files, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if d.linkedPaths != nil && operation.Kind == errorfs.OpLink {
+			d.linkedPaths.Store(operation.Path, true)
+		} else if d.linkedPaths != nil && operation.Kind == errorfs.OpRemove {
+			d.linkedPaths.Delete(operation.Path)
+		}
 		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && d.measureFreeBytes() == 0 {
 			return syscall.ENOSPC
 		}
@@ -39,6 +54,11 @@ func newSmallDisk(totalBytes int64) *smallDisk {
 }
 
 func (d *smallDisk) countBytes(path string) (byteCount int64) {
+	if d.linkedPaths != nil {
+		if _, isLinked := d.linkedPaths.Load(path); isLinked {
+			return 0
+		}
+	}
 	if info, err := d.files.Stat(path); err != nil {
 		return 0
 	} else if !info.IsDir() {
@@ -54,7 +74,7 @@ func (d *smallDisk) countBytes(path string) (byteCount int64) {
 func (d *smallDisk) measureFreeBytes() int64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	freeBytes := max(0, d.totalBytes-d.countBytes("store"))
+	freeBytes := max(0, d.totalBytes-d.foreignBytes-d.countBytes("store"))
 	d.leastFreeBytes = min(d.leastFreeBytes, freeBytes)
 	return freeBytes
 }
