@@ -31,6 +31,8 @@ The choice is made once, when the response is ready, so nothing measures a clien
 The reads from the aggregators include the wait for the provider. 3 of the 60 slow readers there failed, which was not traced.
 Resident memory was 0.7 to 1.3 GiB, because a node still loads, checks and encodes a value once for each response.
 
-**What remains.** A node has up to 512 such files, and temporary ones take a quarter of the free space beyond 1 GiB. Beyond that, responses need memory and are refused as before. Tiles always need memory.
+At first a node had at most 512 such files. It now adds half of the descriptors that its connections cannot use, which with the unit file's limit of 262,144 is more than one for each connection.
 
-**Tests.** `TestSlowDownloadsOfOneValueBlockNoReadAbove512KiB`, the other tests in its file, and `TestForwardedReadsShareTheirValues`.
+**What remains.** A node whose descriptor limit lowers `max_connections` still has 512, because more would take them from connections. Temporary files take a quarter of the free space beyond 1 GiB. Beyond that, responses need memory and are refused as before: the bytes must be somewhere, and the table rejects closing a download. Tiles always need memory.
+
+**Tests.** `TestSlowDownloadsOfOneValueBlockNoReadAbove512KiB`, the other tests in its file, of which `TestSlowDownloadsBlockNoReadWithoutDiskSpace` is an expected failure, and `TestForwardedReadsShareTheirValues`.

@@ -173,7 +173,7 @@ func newServer(options ServerOptions, maxHTTP2Requests int) *Server {
 		limiter: admission.NewLimiter(runtime.GOMAXPROCS(0), rand.Uint64()),
 	}
 	s.Handle(protocol.RoutePing, 0, func(call *Call) { call.Respond(nil) })
-	s.httpServer, s.spool = s.newHTTPServer(), newSpool(options.Spool)
+	s.httpServer, s.spool = s.newHTTPServer(), newSpool(options.Spool, options.MaxConnections)
 	s.http2Requests = NewHTTP2Limiter(max(maxHTTP2Requests, maxConcurrentStreams), options.IOTimeout)
 	return s
 }

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// maxSpoolFiles is a part of the descriptors that connections leave to the process.
-	maxSpoolFiles = 512
+	// reservedSpoolFiles is a part of the descriptors that connections always leave to the process.
+	reservedSpoolFiles = 512
 	// Temporary files take at most a quarter of the disk space that is free beyond spoolReserveBytes.
 	spoolReserveBytes, spoolSpaceDivisor = 1 << 30, 4
 )
@@ -44,6 +44,7 @@ type SharedValue struct {
 // spool holds the open files of unsent responses.
 type spool struct {
 	SpoolOptions
+	maxFileCount int
 
 	mutex          sync.Mutex
 	sharedFiles    map[protocol.Hash]*spoolFile
@@ -63,17 +64,18 @@ type spoolFile struct {
 	temporaryBytes int64
 }
 
-func newSpool(options *SpoolOptions) *spool {
+// newSpool also takes half of the descriptors that a server with maxConnections leaves unused.
+func newSpool(options *SpoolOptions, maxConnections int) *spool {
 	if options == nil {
 		return nil
 	}
-	return &spool{SpoolOptions: *options, sharedFiles: map[protocol.Hash]*spoolFile{}}
+	return &spool{SpoolOptions: *options, maxFileCount: reservedSpoolFiles + max(0, GetConnectionLimit()-maxConnections)/2, sharedFiles: map[protocol.Hash]*spoolFile{}}
 }
 
 func (s *spool) hasFreeDescriptor() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.fileCount < maxSpoolFiles
+	return s.fileCount < s.maxFileCount
 }
 
 // acquireFile returns a file with value.Bytes, which the caller must release. A value with a zero Hash is not shared.
@@ -97,13 +99,13 @@ func (s *spool) acquireFile(value SharedValue) (*spoolFile, error) {
 	return acquired, nil
 }
 
-// addReference returns nil if that needs a file beyond maxSpoolFiles.
+// addReference returns nil if that needs a file beyond maxFileCount.
 func (s *spool) addReference(hash protocol.Hash) *spoolFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	file := s.sharedFiles[hash]
 	if file == nil {
-		if s.fileCount == maxSpoolFiles {
+		if s.fileCount == s.maxFileCount {
 			return nil
 		}
 		file = &spoolFile{hash: hash}

@@ -178,3 +178,14 @@ func TestSpoolLeavesDiskSpaceAndEndsWithTheConnection(t *testing.T) {
 		return err == nil
 	})
 }
+
+func TestSlowDownloadsBlockNoReadWithoutDiskSpace(t *testing.T) {
+	t.Parallel()
+	const responseBytes = 16 << 20
+	server := listenLoopback(t, inbound.ServerOptions{MaxResponseBytes: responseBytes, IOTimeout: time.Hour, Spool: newSpoolOptions(t, 0, new(atomic.Int64))})
+	server.Handle("/large", 0, func(call *inbound.Call) { call.Respond(make([]byte, responseBytes)) })
+	startServer(t, server)
+	startStalledDownload(t, server, false)
+	_, err := callRoute(newTestClient(t, server.Endpoint(), ClientOptions{}), "/large", nil)
+	testutil.ExpectFailure(t, err)
+}
