@@ -51,3 +51,5 @@ The gain of a fifth for one store shrinks to about 5 to 10% here, and the ranges
 ## An outage across an epoch's end
 
 If the aggregators are down during the first half of an epoch's window, they extend it by a third of an epoch, for the clients' retries (`Core.extendWindow`). That epoch's verdict then came 17 s after they served, with 2,000 keys, while `saved` resumed after 6 s. This was left as it is: without the extension, those attestations would wait a whole epoch.
+
+`TestStartCostsNoMoreForALargerDirectory` is the expected failure. It counts the reads of a start after no change.
