@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
@@ -39,4 +40,14 @@ func TestFloodOfTheValidatorsFailsNoReadWhileFinalityStalls(t *testing.T) {
 		_, err := request.VerifyResponse(genesis, genesis.ID(), &response, nil)
 		h.expect("an error for too few or repeated signers", err != nil && (count == 0 || repeatedErr != nil))
 	}
+}
+
+// A failed check counts, so the session itself must find the validators silent.
+func TestPauseOfTheValidatorsSendsNoNewSessionToAQuorum(t *testing.T) {
+	h := newHarness(t)
+	var err error
+	if times := h.runOutage(4*time.Second, h.Renew, func(Source) error { return ErrNotSigned }); len(times[SourceValidators]) > 0 {
+		err = fmt.Errorf("the session asked a quorum after %v", times[SourceValidators][0])
+	}
+	testutil.ExpectFailure(t, err)
 }
