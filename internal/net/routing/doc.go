@@ -8,7 +8,7 @@
 //     first sample S gives R = S and V = S/4. A sample is at most 2 s. R is 600 ms until measured, and is stored between sessions. Writes
 //     have their own estimate, plus 1 s per 4 MB.
 //   - Hedge delay: R + 4V, with 4V limited to between 200 ms and 1 s. One more R while nothing is sent yet, and the hold time of a long
-//     poll. At least R + 1 s with edges.
+//     poll. At least R + 1 s with edges. Except for reads and writes, R counts up to 600 ms, because the provider can inflate it.
 //   - Late attempt: No byte has moved for the hedge delay plus 4 µs for each byte so far, counted up to 4 MiB; or the transfer averages
 //     under 16 KiB/s. A node that answered another call in the last 200 ms gets 1.5 s. A call of /v1/attest is late after at most a third
 //     of its timeout of 5 s.

@@ -169,8 +169,13 @@ func (s *schedule) isRunningAtWitnesses() bool {
 
 // getDelay returns how long running may move no byte.
 func (s *schedule) getDelay(running *target) time.Duration {
-	delay := max(s.roundTrip.getHedgeDelay(), s.minHedgeDelay) + s.hold
-	if roundTrip, _ := s.roundTrip.Get(); running.byteCount == 0 { // The delay has one round trip of the handshakes.
+	roundTrip, _ := s.roundTrip.Get()
+	margin := s.roundTrip.getHedgeDelay() - roundTrip
+	if s.replicas == nil { // The provider can inflate the estimate, so that one silent auditor would hold the call.
+		roundTrip = min(roundTrip, initialRoundTrip)
+	}
+	delay := max(roundTrip+margin, s.minHedgeDelay) + s.hold
+	if running.byteCount == 0 { // The delay has one round trip of the handshakes.
 		delay += (handshakeRoundTrips - 1) * roundTrip
 	}
 	return delay

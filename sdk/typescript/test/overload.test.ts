@@ -210,6 +210,15 @@ test("an overload sheds no read that serves a write", (context) =>
     assert.equal(lookupCount, 0);
   }));
 
+test("an inflated round trip delays no hedge past a silent auditor", (context) =>
+  runInVirtualTime(context, async () => {
+    const nodes = new Nodes(({ url }) => sleep(url.includes(":0/") ? 1e6 : 0).then(() => ({ status: 200, body: [] })), {});
+    nodes.roundTrip.addSample(2000);
+    const [startedAt, endpoints] = [performance.now(), [0, 1].map((index) => ({ url: `mock:${index}`, publicKey: ZERO_HASH }))];
+    await nodes.callAny(new Scope(), { endpoints, route: "/", parse: () => undefined });
+    assert.ok(performance.now() - startedAt < 3000, `${performance.now() - startedAt} ms`);
+  }));
+
 test("a retry time ends the dial of a hedge", (context) =>
   runInVirtualTime(context, async () => {
     const signals: AbortSignal[] = [];

@@ -4,7 +4,7 @@ import { describeError } from "../protocol/check.js";
 import type { Endpoint } from "../protocol/configuration.js";
 import { type DialBudget, isFallback, type Provider } from "./budget.js";
 import { MAX_OVERLOAD_WAIT_MS, type NodeHealth, SLOW_DIAL_DELAY_MS } from "./health.js";
-import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS, type RoundTrip } from "./round-trip.js";
+import { HANDSHAKE_ROUND_TRIPS, MIN_HEDGE_MARGIN_MS } from "./round-trip.js";
 import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS } from "./status-error.js";
 
 const MIN_BACKOFF_MS = 25;
@@ -41,7 +41,7 @@ export interface CallPlan<T> {
 }
 
 interface HedgedPlan<T> extends CallPlan<T> {
-  roundTrip: RoundTrip;
+  roundTripMs: number;
   hedgeDelayMs: number;
   attempt: (scope: Scope, endpoint: Endpoint, onProgress: (byteCount: number) => void) => Promise<T>;
   getHealth: (endpoint: Endpoint) => NodeHealth;
@@ -209,11 +209,11 @@ export class HedgedCall<T> {
   }
 
   #startAttempt(target: Target, now: number): void {
-    const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTrip, replicas } = this.plan;
+    const { attempt, getHealth, hedgeDelayMs, holdMs = 0, roundTripMs, replicas } = this.plan;
     if (this.#targets[0]?.state !== "unstarted" && replicas?.needsDial(target.endpoint))
       replicas.budget.spend(getHealth(target.endpoint), replicas.provider, target.endpoint);
     const delayMs = hedgeDelayMs + holdMs;
-    const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTrip.estimateMs);
+    const dueAt = now + delayMs + (getHealth(target.endpoint).isConnected(now) ? 0 : HANDSHAKE_ROUND_TRIPS * roundTripMs);
     // The delays double, so that a slow link carries few copies.
     Object.assign(target, { state: "running", startedAt: now, dueAt, maxDueAt: dueAt + Math.max(MIN_TRANSFER_MS, now - this.#startedAt) });
     const recordProgress = (byteCount: number) => {

@@ -9,7 +9,7 @@ import { DialBudget, isFallback, type Provider } from "./budget.js";
 import { NodeHealth } from "./health.js";
 import { type CallPlan, HedgedCall, MAX_DOWNLOAD_MS_PER_BYTE, type ReplicaPlan } from "./hedge.js";
 import { Limiter } from "./limiter.js";
-import { RoundTrip } from "./round-trip.js";
+import { INITIAL_ROUND_TRIP_MS, RoundTrip } from "./round-trip.js";
 import { getHttpStatus, getRetryAfterMs, OVERLOADED_STATUS, StatusError } from "./status-error.js";
 import { readBody, type Transport } from "./transport.js";
 
@@ -352,12 +352,14 @@ export class Nodes {
       });
     };
     const edgeDelayMs = replicas?.provider.edges.length && this.roundTrip.isMeasured ? this.roundTrip.edgeHedgeDelayMs : 0;
+    // The provider can inflate the estimate, so that one silent auditor would hold the call.
+    const excessMs = replicas ? 0 : Math.max(this.roundTrip.estimateMs - INITIAL_ROUND_TRIP_MS, 0);
     parent.deadline?.recordUpload(uploadMs);
     return parent.run((scope) =>
       new HedgedCall<T>(scope, {
         ...call,
-        roundTrip: this.roundTrip,
-        hedgeDelayMs: Math.max((call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs, edgeDelayMs) + uploadMs,
+        roundTripMs: this.roundTrip.estimateMs - excessMs,
+        hedgeDelayMs: Math.max((call.latency?.isMeasured ? call.latency : this.roundTrip).hedgeDelayMs, edgeDelayMs) + uploadMs - excessMs,
         attempt: requestByteCount > MAX_UNPROBED_BYTES ? attemptUpload : attempt,
         getHealth: (endpoint) => this.#getHealth(endpoint),
         onSilence: suspend,

@@ -1,7 +1,7 @@
 import { SLOW_DIAL_DELAY_MS } from "./health.js";
 
 /** Applies until the first sample, so that a new client on a slow link does not hedge its first request. */
-const INITIAL_ROUND_TRIP_MS = 600;
+export const INITIAL_ROUND_TRIP_MS = 600;
 const MAX_ROUND_TRIP_MS = 2000;
 /** A node may be silent for the round trip and a margin between these bounds before another is tried too. */
 export const MIN_HEDGE_MARGIN_MS = 200;
