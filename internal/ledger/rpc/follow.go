@@ -158,14 +158,12 @@ func (c *Client) follow(ctx context.Context, first api.HeadsRequest, handle func
 	c.startPollers(ctx, &pollers, first, func(validator int, heads *api.Heads) { sendOrCancel(ctx, reports, headsReport{validator, heads}) })
 	for {
 		relayed, relayedChanged := c.relayedFinal.Watch()
-		for range len(reports) {
-			f.addReport(<-reports)
-		}
-		hasNewFinal, hasNewTip := f.refreshFinal(ctx), f.refreshTip(ctx)
+		f.addQueuedReports(reports)
+		hasNewBlock := f.refreshBlocks(ctx)
 		if f.mismatch != nil {
 			return f.mismatch
 		}
-		hasChanged := hasNewFinal || hasNewTip || len(f.update.Blocks) > 0
+		hasChanged := hasNewBlock || len(f.update.Blocks) > 0
 		if f.update.IsRelayed = !hasChanged; relayed != nil && relayed.Proof.Header.Height > f.update.Final.Header.Height {
 			f.setFinal(relayed.Proof.Header, relayed)
 			if hasChanged = true; f.update.Tip.Hash == (protocol.Hash{}) {
@@ -199,6 +197,18 @@ func (c *Client) AddFinalState(final *api.FinalState) error {
 	return nil
 }
 
+// addQueuedReports also takes the reports of the pollers that wait for the full channel, which are the newest.
+func (f *follower) addQueuedReports(reports <-chan headsReport) {
+	for range cap(reports) + len(f.tips) {
+		select {
+		case report := <-reports:
+			f.addReport(report)
+		default:
+			return
+		}
+	}
+}
+
 func (f *follower) addReport(report headsReport) {
 	f.tips[report.validator], f.finals[report.validator] = report.heads.Tips, report.heads.Finals
 	for _, block := range report.heads.Blocks {
@@ -211,11 +221,29 @@ func (f *follower) addReport(report headsReport) {
 	}
 }
 
-// refreshFinal reports whether the final block has advanced. After a failed fetch, the next report retries.
-func (f *follower) refreshFinal(ctx context.Context) bool {
+// refreshBlocks reports whether the final block or the tip has changed. After a failed fetch, the next report retries.
+// The fetches overlap, because a poster makes one overdue report for each tip that it sees, and that counts only within 4 blocks.
+func (f *follower) refreshBlocks(ctx context.Context) bool {
+	var final *api.FinalState
+	var finalHeader protocol.Header
+	var fetch sync.WaitGroup
+	fetch.Go(func() { finalHeader, final = f.fetchNewFinal(ctx) })
+	tip := f.fetchNewTip(ctx)
+	if fetch.Wait(); final != nil {
+		f.setFinal(finalHeader, final)
+	}
+	if tip == nil || tip.Header.Height < f.update.Final.Header.Height {
+		return final != nil
+	}
+	f.update.Tip = *tip
+	return true
+}
+
+// fetchNewFinal returns a nil state unless the final block has advanced.
+func (f *follower) fetchNewFinal(ctx context.Context) (protocol.Header, *api.FinalState) {
 	header, witnesses := api.ChooseHeader(f.finals, f.client.genesis.GetValidatorWitnessCount())
 	if witnesses == nil || (f.update.Final.Hash != protocol.Hash{} && header.Height <= f.update.Final.Header.Height) {
-		return false
+		return header, nil
 	}
 	final, err := callWitnesses(ctx, f.client, witnesses, func(ctx context.Context, validator int) (*api.FinalState, error) {
 		return f.client.fetchFinalState(ctx, validator, &header)
@@ -224,10 +252,9 @@ func (f *follower) refreshFinal(ctx context.Context) bool {
 		if f.update.Final.Hash == (protocol.Hash{}) {
 			f.mismatch = f.client.CompareGenesis(ctx).Err()
 		}
-		return false
+		return header, nil
 	}
-	f.setFinal(header, final)
-	return true
+	return header, final
 }
 
 func (f *follower) setFinal(header protocol.Header, final *api.FinalState) {
@@ -240,11 +267,11 @@ func (f *follower) setFinal(header protocol.Header, final *api.FinalState) {
 	}
 }
 
-// refreshTip reports whether the tip has changed.
-func (f *follower) refreshTip(ctx context.Context) bool {
+// fetchNewTip returns nil unless the tip has changed.
+func (f *follower) fetchNewTip(ctx context.Context) *BlockState {
 	header, witnesses := api.ChooseHeader(f.tips, f.client.genesis.GetValidatorWitnessCount())
 	if witnesses == nil || header == f.update.Tip.Header || header.Height < f.update.Final.Header.Height {
-		return false
+		return nil
 	}
 	state := f.update.Tip.State
 	if header.StateRoot != f.update.Tip.Header.StateRoot {
@@ -253,11 +280,10 @@ func (f *follower) refreshTip(ctx context.Context) bool {
 			return f.client.fetchState(ctx, validator, &header)
 		})
 		if err != nil {
-			return false
+			return nil
 		}
 	}
-	f.update.Tip = BlockState{Header: header, Hash: header.Hash(), State: state}
-	return true
+	return &BlockState{Header: header, Hash: header.Hash(), State: state}
 }
 
 // callWitnesses returns the first successful result.

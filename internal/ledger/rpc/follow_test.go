@@ -13,18 +13,23 @@ import (
 	"github.com/tallyrod/tallyrod/internal/ledger/ledgertest"
 	"github.com/tallyrod/tallyrod/internal/ledger/rpc"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // startValidator serves a mock validator that has state for every block.
 func startValidator(t *testing.T, state []byte, getHeads func() *api.Heads) protocol.Endpoint {
+	return startValidatorWithStates(t, func(protocol.Hash) []byte { return state }, getHeads)
+}
+
+func startValidatorWithStates(t *testing.T, getState func(blockHash protocol.Hash) []byte, getHeads func() *api.Heads) protocol.Endpoint {
 	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
 	server.Handle(api.RouteHeads, 256, func(call *inbound.Call) { go func() { call.Respond(wire.Encode(getHeads())) }() })
-	server.Handle(api.RouteState, 256, func(call *inbound.Call) { call.Respond(state) })
+	server.Handle(api.RouteState, 256, func(call *inbound.Call) { go func() { call.Respond(getState(protocol.Hash(call.Request))) }() })
 	var serving sync.WaitGroup
 	serving.Go(func() { _ = server.Serve(t.Context()) })
 	t.Cleanup(serving.Wait)
@@ -74,5 +79,40 @@ func TestFollowerBoundsALyingValidator(t *testing.T) {
 	limit := burstWrites + 3*int(genesis.Ledger.WritesPerBlock)*int(time.Since(start)/genesis.Ledger.BlockInterval())
 	if writeCount < expectedWrites || writeCount > limit {
 		t.Errorf("the follower delivered %d writes; expected %d to %d", writeCount, expectedWrites, limit)
+	}
+}
+
+func TestFetchOfTheTipDoesNotWaitForThatOfTheFinalBlock(t *testing.T) {
+	genesis, state := ledgertest.NewGenesis(4, protocol.FinalityQuorum), []byte("state")
+	final := protocol.Header{Parent: genesis.ID(), StateRoot: protocol.HashBytes(state)}
+	tip := protocol.Header{Height: 1, Slot: 1, Parent: final.Hash(), StateRoot: final.StateRoot}
+	tipRequested, markTipRequested := context.WithCancel(t.Context())
+	defer markTipRequested()
+	var hasFinalTimedOut atomic.Bool
+	getState := func(blockHash protocol.Hash) []byte {
+		if blockHash == tip.Hash() {
+			markTipRequested()
+		}
+		select {
+		case <-tipRequested.Done():
+		case <-time.After(2 * time.Second):
+			hasFinalTimedOut.Store(true)
+		}
+		return state
+	}
+	for index := range genesis.Validators {
+		genesis.Validators[index].URL = startValidatorWithStates(t, getState, func() *api.Heads {
+			return &api.Heads{Tips: []protocol.Header{tip, final}, Finals: []protocol.Header{final}}
+		}).URL
+	}
+	client, err := rpc.NewClient(genesis, rpc.Options{})
+	testutil.RequireNoError(t, err)
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	var first rpc.Update
+	_ = client.Follow(ctx, func(update rpc.Update) { first = update; cancel() })
+	if first.Tip.Header != tip || first.Final.Header != final || hasFinalTimedOut.Load() {
+		t.Errorf("the update has the heights %d and %d, and the final block's fetch timed out: %t; expected 1, 0 and false", first.Tip.Header.Height, first.Final.Header.Height, hasFinalTimedOut.Load())
 	}
 }
