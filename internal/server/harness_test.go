@@ -234,11 +234,20 @@ func (c *testCluster) getStatus(target *testReplica) (status Status) {
 func (c *testCluster) waitUntilServing(targets ...*testReplica) {
 	c.Helper()
 	for _, target := range targets {
-		waitUntil(c, target.config.DataDirectory+" serves", func() bool {
-			status := c.getStatus(target)
-			return status.Reason == "" && status.Leader != protocol.PublicKey{}
-		})
+		c.waitForServingStatus(target)
 	}
+}
+
+func (c *testCluster) waitForServingStatus(target *testReplica) {
+	c.Helper()
+	var status Status
+	isServing := func() bool { return status.Reason == "" && status.Leader != protocol.PublicKey{} }
+	defer func() {
+		if !isServing() {
+			c.Logf("its last status is %+v", status)
+		}
+	}()
+	waitUntil(c, target.config.DataDirectory+" serves", func() bool { status = c.getStatus(target); return isServing() })
 }
 
 // dropProbes is for a test whose fault needs the roles to stay. Without probes, no leader hands over, however busy the machine is.
