@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -127,10 +128,19 @@ func TestReadsPauseUntilTheReportIsAcknowledged(t *testing.T) {
 	f := newFixture(t)
 	f.change(func() { f.withholdsConfirmations = true })
 	c := f.newClient(client.Options{Confirmation: client.ConfirmationRequire})
-	for range 3 {
+	expectUnconfirmedRead := func() {
 		ctx, cancel := context.WithTimeout(f.ctx, 1200*time.Millisecond)
+		defer cancel()
 		expectError(t, getError(c.Get(ctx, "key")), client.ErrUnconfirmed)
-		cancel()
+	}
+	var firstRead sync.WaitGroup
+	defer firstRead.Wait()
+	firstRead.Go(expectUnconfirmedRead)
+	waitUntil(t, "the view is reported", func() bool { return f.countCalls(protocol.RouteReport, f.aggregators...) > 0 })
+	time.Sleep(time.Second) // The pause starts 1 s after the report, and not after the call.
+	firstRead.Wait()
+	for range 2 {
+		expectUnconfirmedRead()
 	}
 	expectEqual(t, "reads at the provider", f.countCalls(protocol.RouteRead, f.servers...), 1)
 	f.change(func() { f.withholdsConfirmations = false }) // The aggregators still refuse.
