@@ -11,6 +11,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - [The Go SDK](client.md)
 - [The default confirmation policy](confirmation-policy.md)
 - [One deadline for an omission](fixed-deadline.md)
+- Bug: [Distant validators delayed an `unverified` verdict, or prevented it](bug-distant-validators-delay-a-verdict.md)
+- Bug: [An election counted as a stall of the aggregators](bug-election-counts-as-a-signing-stall.md)
 - [What a member does about heads without a checkpoint](member-obligations.md)
 - [Relaying the status](relayed-status.md)
 - [The age of a status, and checks that fail](status-age.md)
@@ -594,7 +596,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 - Bug: [The checker refused a forced deletion, depending on the order of two operations](bug-checker-depends-on-the-order-within-a-version.md)
 - Bug: [The load's independent clients did not behave as phones](bug-load-differed-from-phones.md)
-- [Fitting every restore procedure into CI](ci-duration.md)
+- [The duration of CI](ci-duration.md)
 - [The independent check of release 0.4](final-check-0.4.md)
 - [Old reproductions, the upgrade and the test suite before release 0.4](checks-before-0.4.md)
 - [Adaptive adversary](adaptive-adversary.md)

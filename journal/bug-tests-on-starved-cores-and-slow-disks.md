@@ -29,4 +29,21 @@ No wrong answer or lost write was seen in any of these. Their limits are unchang
 
 With those stalls, all 52 short tests of `internal/aggregator` passed. Only 24 tests each of `cmd/tallyrod` and `internal/server` ended within the time allowed, so the list is incomplete. [The pruning test](bug-pruning-test-on-starved-cores.md) was not examined again.
 
+## After the connection fixes
+
+Copies shared one or two busy cores, or a script stopped the test's process for up to 600 ms at a time.
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestWriteWithAWithheldValueIsNotSaved`, 10 of 10 runs with a quarter of a core or less | The overdue reports were too old | [The ledger's follower](bug-distant-validators-delay-a-verdict.md). With its blocks of 60 ms the test still needs about half a core, so CI no longer starts it beside every other package |
+| `TestReadsPauseUntilTheReportIsAcknowledged`, 2 of 30 runs with stops | The test counted the pause's 1 s from the call, and the SDK counts it from the report | It counts from the report, and 0 of 60 failed. On an idle machine its times are the same |
+| `TestUnchangedWritesAreLimitedWhileAggregatorDisksAreLow`, 4 of 4 cases | Its writes did not go through `retryTimeouts` | They do |
+| `TestProofsOfLargeBatchesMatchTheirState`, 1 of 2 | Its readers accepted 503, but not the 429 that has replaced it in a stall | Without `-strict` they accept both |
+| `TestReplacingEveryVoterWaitsForTheHistory` | Not reproduced in 11 runs under the race detector. It had failed by the timeout of a hold for cosignatures, in a run in which a second test got a 503. On busy cores that process stood still for up to 6 s, so this was probably such a stall | Without `-strict`, `retryTimeouts` repeats that timeout and its 429, as it does the commit's timeout |
+| `TestPowerLossUnderLoad`, `TestLeaderLossUnderLoad`, 1 of 2 each with 16 clusters on two cores | 200 operations took over 30 s, in the second test before any fault | None |
+| `TestConcurrentPutsGetDistinctVersions`, 18 of 30 when its process ran 6% of the time, and 0 of 30 with six copies on a core | 120 puts of one key took over 10 s | None |
+| `TestHistoryThatNoReplicaHasBlocksNothing`, 1 of 3 | A wiped replica did not serve within 30 s, during stalls of the process. Its reason was not recorded | The harness now logs that status |
+| `TestUnlinkedSnapshotNeedsASecondReplica`, `TestFailedFetchOfAValueStartsNoSnapshot` | Not reproduced in 3 runs each | None |
+| `TestClientCommands`, 1 of 2 under the race detector | The first deletion of a key that never existed got version 2. Probably it was slow enough to be forced | None |
+
 **Cost.** None.

@@ -9,7 +9,7 @@ An independent, model-run review read every existing test, harness, oracle and m
 | client `TestClientsOfANetworkShareTheProvidersConfirmation` | Streams instead of HTTP | [A regression over HTTP](#a-relayed-call-waits-behind-an-unanswered-one) |
 | Simulator, `finishClose` | A victim whose relays were silent runs another session | A victim that reaches only members beyond its first f + 1 used to send them its receipts directly. If its reports are lost too, it now convicts only in a later session. G2 holds, since `Close` fails and the verdict is `unverified`. The exemption does not ask why the relays were silent |
 | Simulator, `findMissingProgress` | Accepts a last verdict `unverified` in one case | A [gap in G3](bug-unconfirmed-checkpoint-of-a-frozen-log.md) that is older than these fixes. The old check was too strong in general, but a new rule could cover the seed that failed. The exemption is narrow, and the case has an expected failure |
-| `load.recordWrite` | A result in state `saved` does not count as confirmed | Such writes leave the checks of G8 and G9 in every run, although only a convicted log needs that. The SDK still sets `Confirmed` for them, which the text of G9 does not allow for. Reads and receipted writes are checked as before |
+| `load.recordWrite` | A result in state `saved` does not count as confirmed | Such writes left the checks of G8 and G9 in every run. That is [corrected](#changed-after-the-review) |
 
 ## Weaker, with a reason
 
@@ -59,12 +59,15 @@ The review tried to move the test back to HTTP by first waiting for every pendin
 
 ## Changed after the review
 
-| Test | Change |
-| --- | --- |
-| `TestFirstCallOnARetiredLogSeesTheRetirement` | It expects a query to one validator instead of more than a third, because a validator now relays their signatures. It still requires the retirement |
-| The workload of the servers' fault tests | It accepts the 429 of a replica without cosignatures beside 503 |
-| `TestBacklogOfReadsLeavesConnectionsForAWrite` | Its warm-up opens every connection. The limit is unchanged |
-| Three tests of package `status`, and two of `relayed-status.test.ts` | They follow the [shorter turns](bug-status-turns-outlast-a-call.md). The spread over the validity is now tested on a check for which no response waits. Nobody else has checked these |
-| `retryTimeouts` of the servers' tests | Without `-strict`, it also repeats a call whose stream has ended with EOF or a timeout. Each happened once on a starved machine. Nobody else has checked this |
-| TypeScript's "under no policy does a session return a value" | Under `require`, the second read may fail as paused. The first must still name the status. Nobody else has checked this |
-| `TestEveryReplicaSignsOnlyWhileAQuorumCosigns` | It repeats a read that gets 503 up to three times, and still requires the 429. One slow replica had answered 503. Nobody else has checked this |
+A second model-run review, which had written none of these changes, checked them.
+
+| Test | Change | Was the old test wrong? | Verdict |
+| --- | --- | --- | --- |
+| The workload of the servers' fault tests | It accepted the 429 of a replica without cosignatures | Only on starved cores, where the mock aggregators stall. None of these tests stops them | Too loose. With `-strict`, which CI runs, that 429 fails the test again. It could hide [a false stall](bug-election-counts-as-a-signing-stall.md) |
+| `TestEveryReplicaSignsOnlyWhileAQuorumCosigns` | It repeated any 503 of a read three times | For the 503 of a late round or a timeout | Too loose: a replica could notice the stall after 6 s. With `-strict` it now repeats only the refusal of a late round, as every test does |
+| `load.recordWrite` | In a run with a cheat, a saved write counted as unconfirmed | Yes for G9, which exempts it | Too loose for G8. The history now marks such a write as `saved`, and only G9 skips it |
+| `retryTimeouts` | Without `-strict`, it repeats a call whose stream has ended with EOF or a timeout | Yes: the heartbeat is a timeout like the others | Accepted. Each repeat is logged, and `-strict` allows none |
+| `TestFirstCallOnARetiredLogSeesTheRetirement` | One validator is asked, instead of more than a third | Yes: one now relays their signatures | As strict. The count only shows which path ran, and the retirement is still required |
+| `TestBacklogOfReadsLeavesConnectionsForAWrite` | Its warm-up opens every connection | Yes: it timed dials | Stricter: the limit is 60 ms again. Without the limit on reads the write takes 108 ms, and the test fails |
+| Three tests of package `status`, and two of `relayed-status.test.ts` | They follow the [shorter turns](bug-status-turns-outlast-a-call.md) | Yes: their times outlasted a call | As strict, with exact times. A check for which a response waits is no longer spread, by design, and has a test of its own |
+| TypeScript's "under no policy does a session return a value" | Under `require`, the second read may fail as paused | Yes: the pause depends on the first read's duration | As strict: both reads must fail, and a conviction must be named by both |
