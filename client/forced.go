@@ -70,6 +70,13 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 		defer cancel()
 		lookUp(ctx)
 	}
+	// Before it signs a copy, the outbox needs to know whether it does so as the owner. A lookup after a query would age its answer.
+	checkOwnership := sync.OnceFunc(func() {
+		runLookup(c.network.getLookupTimeout(), func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
+	})
+	if round.Copy == nil {
+		go checkOwnership()
+	}
 	c.network.status.prefetch(&c.affinity)
 	candidates := log.status.Load().ListCosigners()
 	cosigners := candidates[failureCount%len(candidates)]
@@ -83,8 +90,8 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {
 		runLookup(c.network.roundTrip.ExtendTimeout(LookupTimeout), c.network.status.checkAfterFailure)
-	} else if !round.NeedsNoSignature(answer.Responses, answer.Quorum) { // The outbox may sign a copy, and needs to know whether it does so as the owner.
-		runLookup(c.network.getLookupTimeout(), func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
+	} else if !round.NeedsNoSignature(answer.Responses, answer.Quorum) {
+		checkOwnership()
 	}
 	var isClosed bool
 	c.changeOutbox(func(o *outboxDriver) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -368,6 +369,53 @@ func TestCopyIsNotOfferedOverAWriteThatFollowedItsCall(t *testing.T) {
 			h.expectEntries("[first later]")
 		})
 	}
+}
+
+// The members read the key, another client then writes it, and the round ends only after that.
+func TestCopyIsNotOfferedOnTheAnswerOfALongRound(t *testing.T) {
+	for _, isSuspended := range []bool{false, true} {
+		h := newForcingHarness(t)
+		call, _ := h.startDeletion(true)
+		h.endCall(call)
+		h.received, h.now = nil, h.now+h.config.ForceDelay
+		round := h.handle(outbox.PollForcing{}).Rounds[0]
+		if h.now += time.Millisecond; isSuspended {
+			h.handle(outbox.ClockSuspended{})
+		} else {
+			h.now += h.config.MaxQueryAge
+		}
+		h.answerRound(round)
+		h.commit()
+		h.writeAsOtherClient("key", "later")
+		h.forceFor(time.Minute)
+		h.expectEntries("[first later]")
+	}
+}
+
+func TestDeletionWithoutACallerIsForcedAtSlowMembers(t *testing.T) {
+	testutil.RequireNoError(t, checkForcingAtSlowMembers(t, 2750*time.Millisecond))
+}
+
+// Such an answer may precede another client's confirmed write by as long as its round has taken.
+func TestDeletionWithoutACallerIsForcedAtMembersThatTakeFourSeconds(t *testing.T) {
+	testutil.ExpectFailure(t, checkForcingAtSlowMembers(t, 4*time.Second))
+}
+
+func checkForcingAtSlowMembers(t *testing.T, roundDuration time.Duration) error {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.endCall(call)
+	h.now += h.config.ForceDelay
+	for range 10 {
+		round := h.handle(outbox.PollForcing{}).Rounds[0]
+		if round.Copy != nil {
+			return nil
+		}
+		h.now += roundDuration
+		h.answerRound(round)
+		h.commit()
+	}
+	return fmt.Errorf("10 rounds of %s have offered no copy", roundDuration)
 }
 
 func TestRestoredBackupDoesNotDeleteTwice(t *testing.T) {

@@ -21,6 +21,8 @@ type forcing struct {
 	round *runningRound
 	// retryAt is the start of the next round.
 	backoff
+	// startedAt is the start of the latest round.
+	startedAt time.Duration
 	// commitCount is the number of changes that must be stored before the copy is offered.
 	commitCount uint64
 	// remainingRounds counts down while the caller waits only for the forcing.
@@ -202,7 +204,7 @@ func (o *Outbox) startRound(f *forcing) {
 	round := ForceRound{Deletion: f.operationID, Key: f.queue.key, OperationID: f.operationID}
 	if own := f.write; own != nil {
 		// Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
-		if own.task != nil || (f.mayOffer && o.now-f.retryAt <= o.config.MaxOfferAge && o.suspendedAt <= f.retryAt) {
+		if own.task != nil || (f.mayOffer && o.now-f.retryAt <= o.config.MaxOfferAge && o.now-f.startedAt <= o.config.MaxQueryAge && o.suspendedAt <= f.startedAt) {
 			round.Copy = own.ForcedCopy
 		}
 		if earlier := f.findEarlierWrite(f.claimedVersion); own.task == nil && earlier != nil {
@@ -211,7 +213,7 @@ func (o *Outbox) startRound(f *forcing) {
 			round.Version = own.findHeldVersion(o.getLimit(own))
 		}
 	}
-	f.round, f.hasStarted, f.mayOffer = &runningRound{ForceRound: round, logID: o.config.Log.ID}, true, false
+	f.round, f.hasStarted, f.startedAt, f.mayOffer = &runningRound{ForceRound: round, logID: o.config.Log.ID}, true, o.now, false
 	o.rounds[f.operationID], o.effects.Rounds = f, append(o.effects.Rounds, round)
 }
 

@@ -49,8 +49,9 @@ type Limits struct {
 	AcknowledgedPollInterval time.Duration
 	// MaxForcingDelay bounds the backoff between the rounds of a deletion without a caller.
 	MaxForcingDelay time.Duration
-	// MaxOfferAge bounds the age of the answer on which such a deletion offers its copy.
-	MaxOfferAge time.Duration
+	// MaxOfferAge bounds the age of the answer on which such a deletion offers its copy. MaxQueryAge bounds that
+	// of its round, at whose start the members may have read the key. It admits a member that takes 2.75 s.
+	MaxOfferAge, MaxQueryAge time.Duration
 	// MinVersionSkip is a lower bound of ForceAnswered.VersionSkip, and so of the version of an unconditional copy.
 	MinVersionSkip uint64
 }
@@ -62,7 +63,7 @@ func DefaultLimits() Limits {
 		MaxSentVersionAge: 5 * time.Second, MaxRequestWrites: protocol.MaxRequestWrites, MaxSearchedVersions: 17, MinSplitBytes: 256 << 10,
 		MaxChainWrites: 256, MaxChainRequests: 6, MaxChainedValueBytes: 32 << 10, MaxRefusals: 3, MinResendDelay: 250 * time.Millisecond, MaxResendDelay: 8 * time.Second,
 		ForceDelay: 3 * time.Second, MinForceDelay: time.Second, MaxForcingSlots: 16, MaxFinalRounds: 6, AcknowledgedPollInterval: time.Second,
-		MaxForcingDelay: 4 * time.Second, MaxOfferAge: 2 * time.Second, MinVersionSkip: protocol.MaxForcedSkip / 4,
+		MaxForcingDelay: 4 * time.Second, MaxOfferAge: 2 * time.Second, MaxQueryAge: 3 * time.Second, MinVersionSkip: protocol.MaxForcedSkip / 4,
 	}
 }
 

@@ -222,6 +222,8 @@ var tracedTests = []func(*testing.T){
 	TestDeletionThatAMigrationHasMissedAppliesInTheSuccessor,
 	TestDeletionWithoutACallerIsNotForcedOverAWriteOfASuccessor,
 	TestCopyIsNotOfferedOverAWriteThatFollowedItsCall,
+	TestCopyIsNotOfferedOnTheAnswerOfALongRound,
+	TestDeletionWithoutACallerIsForcedAtSlowMembers,
 	TestRestoredBackupDoesNotDeleteTwice,
 	TestPutWaitsForTheOutcomeOfACopy,
 	TestSignedPutIsNotSentWhileACopyCouldReplaceIt,

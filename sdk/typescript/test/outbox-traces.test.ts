@@ -277,6 +277,7 @@ class TraceDriver {
       acknowledgedPollIntervalMs: config.getNumber("acknowledgedPollInterval"),
       maxForcingDelayMs: config.getNumber("maxForcingDelay"),
       maxOfferAgeMs: config.getNumber("maxOfferAge"),
+      maxQueryAgeMs: config.getNumber("maxQueryAge"),
       minVersionSkip: config.getNumber("minVersionSkip"),
       forcesDeletions: config.hasField("forcesDeletions"),
       logId: config.getStruct("log").getText("id", 32),

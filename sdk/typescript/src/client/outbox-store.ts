@@ -121,6 +121,7 @@ export class OutboxStore {
       acknowledgedPollIntervalMs: 1000,
       maxForcingDelayMs: 4000,
       maxOfferAgeMs: 2000,
+      maxQueryAgeMs: 3000,
       minVersionSkip: MAX_FORCED_SKIP / 4,
       forcesDeletions: true,
       logId: "",

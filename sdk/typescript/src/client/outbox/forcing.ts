@@ -30,6 +30,8 @@ export interface Forcing extends Backoff {
   ownWrite?: OwnWrite;
   firstTask?: Task;
   runningRound?: ForceRound;
+  /** The start of the latest round. */
+  startedAt?: number;
   /** Counts down while the caller waits only for the forcing. */
   remainingRounds: number;
   /** The key's version in the latest answer. */
@@ -171,17 +173,20 @@ export function pollForcing(outbox: Outbox, isPaused = false, isCopyStored: (for
 }
 
 function startRound(outbox: Outbox, forcing: Forcing): ForceRound {
-  const { ownWrite: own, operationId, retryAt } = forcing;
+  const { ownWrite: own, operationId, retryAt, startedAt = 0 } = forcing;
   const round: ForceRound = { deletionId: operationId, logId: outbox.logId, key: forcing.keyQueue.key, version: 0, operationId };
   if (own) {
     // Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
-    const isAnswerFresh = outbox.now - retryAt <= outbox.maxOfferAgeMs && outbox.keyVersions.suspendedAt <= retryAt;
+    const isAnswerFresh =
+      outbox.now - retryAt <= outbox.maxOfferAgeMs &&
+      outbox.now - startedAt <= outbox.maxQueryAgeMs &&
+      outbox.keyVersions.suspendedAt <= startedAt;
     if (own.waitingTask || (forcing.mayOffer && isAnswerFresh)) round.offeredCopy = own.forcedCopy;
     const earlier = findEarlierWrite(forcing);
     if (earlier) [round.version, round.operationId] = [forcing.claimedVersion, earlier.write.operationId];
     else round.version = findHeldVersion(own, getLimit(outbox, own));
   }
-  [forcing.runningRound, forcing.hasStarted, forcing.mayOffer] = [round, true, false];
+  [forcing.runningRound, forcing.hasStarted, forcing.startedAt, forcing.mayOffer] = [round, true, outbox.now, false];
   return round;
 }
 

@@ -52,6 +52,8 @@ export interface Limits {
   maxForcingDelayMs: number;
   /** Bounds the age of the answer on which such a deletion offers its copy. */
   maxOfferAgeMs: number;
+  /** Bounds the age of that answer's round, at whose start the members may have read the key. It admits a member that takes 2.75 s. */
+  maxQueryAgeMs: number;
   /** A lower bound of an answer's `versionSkip`, and so of the version of an unconditional copy. */
   minVersionSkip: number;
 }
