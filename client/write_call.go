@@ -32,6 +32,7 @@ type outboxCall struct {
 	// callerCtx lacks the default timeout that ctx has.
 	callerCtx, ctx          context.Context
 	endTimeout, stopRetries context.CancelFunc
+	hasInspected            bool
 
 	// The client's mutex guards the fields below. wakeup is not nil while the call waits, and abortSend while it sends.
 	wakeup    chan struct{}

@@ -77,6 +77,7 @@ func (c *Client) readForOutbox(call *outboxCall, request *outbox.Request) (err e
 	switch request.Kind {
 	case outbox.Inspect:
 		err = c.inspectKeys(call, request)
+		call.hasInspected = call.id != outbox.Background
 	case outbox.FetchValue:
 		var item Item
 		if item, err = c.Get(call.ctx, request.Keys[0]); err == nil {

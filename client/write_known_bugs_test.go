@@ -142,6 +142,25 @@ func TestWriteThatLosesItsVersionOnAConvictedLogIsDecidedUnderRequire(t *testing
 	expectEqual(t, "state", status.State, client.WriteFailed)
 }
 
+// A server reserves a contended key for 4 s, in which a distant client has no time for an inspection.
+func TestContendedDeletionUnderBackgroundHasOneInspection(t *testing.T) {
+	f := newFixture(t)
+	log := f.startFormat2Log()
+	c := f.newClient(client.Options{Confirmation: client.ConfirmationBackground, ManualResend: true})
+	f.put(c, "alice/key", "first")
+	var attemptCount atomic.Int64
+	f.intercept(onRoute(protocol.RouteWrite, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		if attemptCount.Add(1) <= 5 {
+			f.change(func() { log.AppendWrite(log.NewWrite("owner", "alice/key", []byte("concurrent"))) })
+		}
+		return answer()
+	}), f.nodes...)
+	var earlierReadCount int
+	f.change(func() { earlierReadCount = len(f.readNonces) })
+	must(c.Delete(f.ctx, "alice/key"))
+	f.change(func() { expectEqual(t, "read count", len(f.readNonces)-earlierReadCount, 1) })
+}
+
 // A server reserves a contended key for an operation ID, so every attempt must have the same one.
 func TestDeletionKeepsItsOperationIDThroughConflicts(t *testing.T) {
 	const conflictCount = 20

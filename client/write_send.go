@@ -19,6 +19,10 @@ func (c *Client) sendWrites(abortCtx context.Context, call *outboxCall, send *ou
 	}
 	ctx, cancel := withWriteTimeout(call.ctx, valueBytes)
 	defer cancel()
+	// A confirmed response proves the next conflict without another inspection, which takes three round trips.
+	if call.hasInspected && c.getPolicy(ctx) == ConfirmationBackground {
+		ctx = WithConfirmation(ctx, ConfirmationWait)
+	}
 	waitForAll(ctx, turn.predecessors)
 	exchange, response, err := c.exchangeWrites(transport.WithSentCallback(ctx, turn.markSent), abortCtx, request, send.RefusedBy)
 	if err != nil {

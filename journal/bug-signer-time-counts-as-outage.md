@@ -8,7 +8,7 @@
 
 **Fix.** The client measures the time in an external signer, and those three timeouts leave it out. A deadline that the caller has set stays. After a failure, the signer is not asked for 2 s.
 
-**Still open.** The client's mutex is held during a signature, so its reads wait too, and their timeouts run. Signing outside it would need the rerun of events that the TypeScript outbox has.
+**Still open.** The client's mutex is held during a signature, so its reads wait too, and their timeouts run. Signing outside it would need the rerun of events that the TypeScript outbox has. Releasing the mutex around the signer alone is unsafe: a response's event signs in the middle of the session's update, which a concurrent read would then see half done.
 
 **Cost.** A signer that fails once delays a write by up to 2 s more.
 

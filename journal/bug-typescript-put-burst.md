@@ -17,3 +17,5 @@
 **What remains.** A burst of 500 completed at 50 puts a second on those cores, because each put has its own read and its own write request. So 3,000 need requests with several keys, as the Go SDK's `WriteBatch` has.
 
 **Tests.** `savepoint.test.ts` and `put-burst.test.ts`.
+
+Each TypeScript call is one mutation with its own signal, policy and requests. Sharing a request between calls of different keys would be a new rule of the core, so it was not tried. "A burst of puts of different keys shares its requests" in `outbox-model.test.ts` is the expected failure.

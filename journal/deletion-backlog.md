@@ -18,7 +18,7 @@
 
 **A wrong first version** had only the factor of 4, as switches use for buffers, and counted revocations against both parts. It assumed that deletions leave. In an outage none does, so k greedy keys left 1/5^k, and six publishers or one owner key filled the queue. An independent, model-run test found that; `TestGreedySignersOfAnOutageLeaveRoomForANewOne` shows it. Any finite queue still fills: now with about 30 greedy signing keys that delete the longest keys.
 
-**Cost.** One key gets 157 offers at once. A dishonest provider can take 5 s for each set, so the last of 2,509 deletions can stay confirmed for 80 s. Before, those were refused. Reads from the aggregators fail for a key from its acknowledgment on.
+**Cost.** One key gets 157 offers at once. A dishonest provider can take 5 s for each set, so the last of 2,509 deletions can stay confirmed for 80 s. Before, those were refused. A shorter delay for later sets would only scale that time, and would let a thief's backlog suspend an honest provider at each pause of that length. Clocks from the acknowledgment are the rejected option above. Reads from the aggregators fail for a key from its acknowledgment on.
 A call of `Core.Cosign` takes 1.4 µs without deletions and 13 µs with 2,868, on the tests' log in memory.
 A member of the fourth release cannot decode a complete summary with a backlog, so it cannot recover from an upgraded peer that has one.
 

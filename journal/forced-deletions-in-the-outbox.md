@@ -108,12 +108,13 @@ Around the first pair the machine was busy: the imports of both clients also too
 
 | Exception | Argument |
 | --- | --- |
-| Two unchained writes void a limited copy after its call | The provider could as well drop the first put, apply O with its version, and then apply the second. So [no rule of the members](forced-deletion-applies-once.md) can prevent that record. A client without a caller cannot tell such puts from ones made days later, which it must not delete. Chaining a put to an unconfirmed receipt would cover one honest writer, but not two, nor a thief. It was not built |
+| Two unchained writes void a limited copy after its call | The provider could as well drop the first put, apply O with its version, and then apply the second. So [no rule of the members](forced-deletion-applies-once.md) can prevent that record. A client without a caller cannot tell such puts from ones made days later, which it must not delete. Chaining a put to an unconfirmed receipt would cover one honest writer, but not two, nor a thief. It was not built: the put's only valid signature would depend on a write that may be dropped, so a receipted write would have to stay in the queue until it is confirmed |
 | A deletion is not forced over a write that its call did not know | The same: that write may be the owner's new registration |
 | A copy that has left the client can replace a later write at its limit, or any below V if it has none | No message revokes a signature. Its call has an unknown outcome, so the history is still linearizable |
 | A pruned holder stops the limit | That entry may be O, and a higher limit would then delete twice. A repeated call has no sent version, and is forced |
 | A successor gets no copy without a caller before a confirmed read | The members show only a version, and the successor may have given a lost version to a later write. A migration applies every acknowledged copy itself |
 | A copy without a limit that no member has, after two other writes | Only a tombstone at or above V ends it. Offering it unasked would delete a later write, and forgetting it would expose the client's next put. So it waits for a caller that is about to replace the record anyway |
+| A migration supersedes a pending write whose version a later one has passed | The successor has only each key's last record. The holder is an entry of the old log, whose nodes are stopped or convicted. Keeping every holder would put the whole history into the initial state |
 | A blocked store forces nothing | An unstored copy is the cause of three of the nine bugs |
 | A backup from before the copy can cancel the deletion | It has the same bytes as a store that never forced. It does search the versions that such a copy could hold |
 | Entry format 1 | Its clients cannot decode a forced entry. `tallyrod upgrade` ends that |

@@ -41,7 +41,7 @@ A predecessor hash in each record reaches only one version further back, so it d
 A conditional deletion that expects a put without space takes that put's version. A tombstone in the put's place would keep the condition exact, but would delete the key even if the deletion were then canceled.
 
 A deletion reserves its key after its first loss. That was [rejected before](bug-distant-typescript-deletion-times-out.md), because any replay would stop the key for 4 s. This reservation delays only puts, starts only when another
-write of the key applies, and is not repeated for a minute if it goes unused. Its effect on a slow link is not measured.
+write of the key applies, and is not repeated for a minute if it goes unused. [A slow link](bug-distant-deletion-under-background.md) has since been measured.
 
 ## Adding pipelined writes
 

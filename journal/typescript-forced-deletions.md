@@ -14,7 +14,13 @@
 | Several tabs | Each forces every deletion of the store, and the revision lets only one record a copy. A mutation that is repeated under a new operation ID gets a new forcing. A write before a copy is never repeated |
 | Calls waited in a mutex for each other's commit | They enter the core at once, so a deletion behind 200 puts is timed from its call |
 
-A tab without the call stops a forced deletion that loses its version, where the calling tab would have raised its limit. The call then ends `unknown_outcome` with `superseded`. That is true, but the application must repeat it.
+A tab without the call stops a forced deletion that loses its version, where the calling tab would have raised its limit. The call then ends `unknown_outcome` with `superseded`. That is true, but the application must repeat it. `outbox-model.test.ts` has the expected failure. A tab cannot tell a waiting caller from a closed tab, so each remedy failed on paper:
+
+| Remedy | Problem |
+| --- | --- |
+| The other tab raises the limit | If the calling tab is closed, the deletion removes writes that followed its call |
+| The other tab leaves the write alone | If the calling tab is closed, the write stays pending until another tab opens |
+| The calling tab repeats the deletion, as it does a failed put | The first copy may still apply, so one call could delete twice |
 
 ## What the port's model found
 

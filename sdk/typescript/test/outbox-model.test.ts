@@ -6,8 +6,9 @@ import type { Call } from "../src/client/policy.js";
 import type { KeyChange } from "../src/client/publisher.js";
 import { resendWrites } from "../src/client/resend.js";
 import { runDetached, type Scope } from "../src/concurrency/scope.js";
-import type { MemoryStore } from "../src/index.js";
+import type { MemoryStore, UnknownOutcomeError } from "../src/index.js";
 import { getElement, isFulfilled } from "../src/protocol/check.js";
+import { hashBytes } from "../src/protocol/hash.js";
 import { expectFailure } from "./expected-failure.js";
 import { MAX_VALUE_BYTES } from "./model-provider.js";
 import { KEYS, Model, resendPending, type Tab } from "./outbox-model.js";
@@ -494,6 +495,56 @@ for (const value of [Uint8Array.of(1), undefined]) {
       assert.ok(Date.now() - startedAt >= 10_000, `the call has ended after ${Date.now() - startedAt} ms`);
     }));
 }
+
+test("a contended deletion under background asks for confirmations after its first inspection", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab, key, deleteKey } = openHealthyModel();
+    provider.hasFormat2 = true;
+    await deleteKey(tab);
+    provider.writeAsOtherClient(key);
+    const run = provider.run.bind(provider);
+    const policies: string[] = [];
+    context.mock.method(provider, "run", (...[call, codec, prepare]: Parameters<typeof run>) => {
+      provider.lacksQuorum = policies.push(call.policy) === 1; // Its response has no confirmation.
+      return run(call, codec, prepare);
+    });
+    await tab.publisher.applyMutation({ scope: tab.scope, policy: "background", isWrite: true }, { key });
+    assert.deepEqual(policies, ["background", "require", "wait"]);
+  }));
+
+// The other tab cannot know that a caller waits, so it must not let the deletion replace a write that may have followed the call.
+test("expected failure: a forced deletion that another tab sees lose its version still succeeds", (context) =>
+  runInVirtualTime(context, async () => {
+    const { model, provider, tab, key, deleteKey } = openHealthyModel();
+    Object.assign(provider, { hasFormat2: true, hasMembers: true });
+    await tab.publisher.applyMutation({ scope: tab.scope, policy: "require", isWrite: true }, { key, value: Uint8Array.of(1) });
+    provider.writeDelayMs = 6000;
+    const applyWrite = context.mock.method(provider, "applyWrite", () => undefined); // The provider keeps the copy back.
+    const deletion = deleteKey(tab, 20_000).then(
+      () => "deleted",
+      (error: unknown) => (error as UnknownOutcomeError).write.state,
+    );
+    await sleep(3300);
+    for (const value of ["a", "b"]) provider.writeAsOtherClient(key, hashBytes(Buffer.from(value)));
+    provider.writeDelayMs = 0;
+    applyWrite.mock.restore();
+    const other = model.openTab(false);
+    await resendPending(other, other, key);
+    const outcome = await deletion;
+    model.closeTabs();
+    assert.ok(outcome === "deleted" || outcome === "superseded", `the deletion is ${outcome}`);
+    await expectFailure(() => assert.equal(outcome, "deleted"));
+  }));
+
+test("expected failure: a burst of puts of different keys shares its requests", (context) =>
+  runInVirtualTime(context, async () => {
+    const { provider, tab } = openHealthyModel();
+    const exchanges = context.mock.method(provider, "run");
+    const call = { scope: tab.scope, policy: "require", isWrite: true } satisfies Call;
+    const keys = Array.from({ length: 64 }, (_, index) => `demo/${index}`);
+    await Promise.all(keys.map((key) => tab.publisher.applyMutation(call, { key, value: Uint8Array.of(1) })));
+    await expectFailure(() => assert.ok(exchanges.mock.callCount() < keys.length));
+  }));
 
 test("a write whose receipt a later read confirms stays receipted in a successor", (context) =>
   runInVirtualTime(context, async () => {

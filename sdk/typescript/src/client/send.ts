@@ -37,6 +37,7 @@ const MAX_CONCURRENT_HOLDER_QUERIES = 17;
 /** A call with its part in the outbox's core. */
 export interface WriteCall extends Call {
   coreCall: OutboxCall;
+  hasInspected?: boolean;
 }
 
 /** Ends the request of `call`, if it has one, with `error`. */
@@ -123,6 +124,9 @@ export class Sender {
       );
       this.#resends.set(resentKey, scope);
       const limited = { ...call, scope, retryStop: retryStop.signal };
+      // A confirmed response proves the next conflict without another inspection, which takes three round trips.
+      if (call.hasInspected && call.policy === "background") limited.policy = "wait";
+      call.hasInspected ||= request.kind === "inspect";
       return request.kind === "send" ? this.#sendWrites(limited, request) : this.#readForOutbox(limited, request);
     };
     const event = await call.scope.run(runRequest, { timeoutMs }).catch((error: unknown): OutboxEvent => {
