@@ -48,6 +48,8 @@ type bulkDeletion struct {
 
 	// reportProgress restarts deletionStallTimeout.
 	reportProgress func()
+	// tasks runs the batches and the waits for their pending deletions.
+	tasks *errgroup.Group
 
 	mutex    sync.Mutex
 	progress keyProgress
@@ -121,16 +123,34 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 		progressAt.Store(int64(readClock()))
 		setAwaited("the receipts of the deletions")
 	}
-	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentDeletionBatches)
-	for batch := range slices.Chunk(keys, protocol.MaxRequestWrites) {
-		group.Go(func() error { return d.deleteBatch(groupCtx, c, batch) })
+	var groupCtx context.Context
+	d.tasks, groupCtx = errgroup.WithContext(ctx)
+	slots := make(chan struct{}, maxConcurrentDeletionBatches)
+	for batch := range slices.Chunk(d.sortKeys(keys), protocol.MaxRequestWrites) {
+		slots <- struct{}{}
+		d.tasks.Go(func() error {
+			defer func() { <-slots }()
+			return d.deleteBatch(groupCtx, c, batch)
+		})
 	}
-	err := group.Wait()
+	err := d.tasks.Wait()
 	if err != nil && errors.Is(context.Cause(ctx), errStalled) {
 		return fmt.Errorf("%w: %w", errStalled, err)
 	}
 	return err
+}
+
+// sortKeys moves the keys with an earlier run's deletion to the end, so that a run that stalls reaches other keys than that one.
+func (d *bulkDeletion) sortKeys(keys []string) []string {
+	var first, last []string
+	for _, key := range keys {
+		if earlier, found := d.earlierWrites[key]; found && earlier.ValueHash == (protocol.Hash{}) {
+			last = append(last, key)
+		} else {
+			first = append(first, key)
+		}
+	}
+	return append(first, last...)
 }
 
 // isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload. After a conflict, the next read decides.
@@ -153,7 +173,7 @@ func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys [
 	return cmp.Or(firstErr, ctx.Err())
 }
 
-// tryDeletions returns the keys that are not deleted, and the error of one of them.
+// tryDeletions returns the keys whose deletions have failed, and the error of one of them.
 func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
 	queries := make([]client.Query, len(keys))
 	for index, key := range keys {
@@ -188,25 +208,45 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 		}
 	}
 	results := d.writeDeletions(ctx, c, deletions)
-	if remainingKeys, err = d.countBatch(slices.Concat(resumed, results), len(resumed), missingKeys); len(remainingKeys) < len(keys) {
+	pendingCount := len(deletions) - len(results)
+	if remainingKeys, err = d.countBatch(slices.Concat(resumed, results), len(resumed), missingKeys); len(remainingKeys)+pendingCount < len(keys) {
 		d.reportProgress()
 	}
 	return remainingKeys, err
 }
 
-// writeDeletions is WriteBatch, but waits for the deletions that outlast its timeout, until ctx ends.
-func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, deletions []client.Mutation) []client.WriteResult {
-	results := c.WriteBatch(ctx, deletions)
-	for index := range results {
-		// The outbox resends such a write. A second deletion would only wait behind it.
-		if result := &results[index]; result.State != "" && result.State != client.WriteFailed && isRetryableDeletionError(result.Err) {
-			if status, err := c.WaitForWrite(ctx, result.WriteStatus, client.WriteReceipted); err == nil {
-				*result = client.WriteResult{WriteStatus: status}
-				d.reportProgress()
-			}
+// writeDeletions is WriteBatch without the results that are pending. The outbox resends and forces those, and a second deletion would only wait behind one.
+func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, deletions []client.Mutation) (finished []client.WriteResult) {
+	var pending []client.WriteResult
+	for _, result := range c.WriteBatch(ctx, deletions) {
+		if errors.Is(result.Err, client.ErrDeletionForced) {
+			d.reportProgress()
+		}
+		if result.State != "" && result.State != client.WriteFailed && isRetryableDeletionError(result.Err) {
+			pending = append(pending, result)
+		} else {
+			finished = append(finished, result)
 		}
 	}
-	return results
+	if len(pending) > 0 { // A provider that withholds their receipts must not hold up the later keys.
+		d.tasks.Go(func() error { return d.waitForDeletions(ctx, c, pending) })
+	}
+	return finished
+}
+
+// waitForDeletions waits for the receipts of results until ctx ends, and repeats the deletions that fail.
+func (d *bulkDeletion) waitForDeletions(ctx context.Context, c *client.Client, results []client.WriteResult) error {
+	for index := range results {
+		if status, err := c.WaitForWrite(ctx, results[index].WriteStatus, client.WriteReceipted); err == nil {
+			results[index] = client.WriteResult{WriteStatus: status}
+			d.reportProgress()
+		}
+	}
+	failedKeys, err := d.countBatch(results, 0, nil)
+	if err == nil || wait.Sleep(ctx, deletionRetryInterval) != nil {
+		return err
+	}
+	return d.deleteBatch(ctx, c, failedKeys)
 }
 
 // countBatch returns the keys of the failed results, and one of their errors, which is retryable only if all are.

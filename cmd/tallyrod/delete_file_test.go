@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -10,6 +13,7 @@ import (
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
+	"github.com/tallyrod/tallyrod/protocol"
 )
 
 func TestDeleteFileResumesAndNamesMissingKeys(t *testing.T) {
@@ -78,4 +82,32 @@ func TestLongDeleteFileFailsWithoutProgress(t *testing.T) {
 	_, message := c.runWithCode(exitFailure, "", "delete --file keys.txt")
 	c.expectContains(message, "no deletion was receipted for 30s")
 	c.expectContains(message, "0 of 300 deletions are receipted")
+}
+
+func TestLongDeleteFileReachesEveryKeyWithoutAReceipt(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+	keys := make([]string, maxConcurrentDeletionBatches*protocol.MaxRequestWrites+1)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("demo/%05d", index)
+	}
+	(&ownerCluster{testDirectory: d}).saveFile("keys.txt", strings.Join(keys, "\n"))
+	var hasLastKey atomic.Bool
+	d.startOwnerProxies(nodes, func(route string, body []byte) (isRefused bool) {
+		if bytes.Contains(body, []byte(keys[len(keys)-1])) {
+			hasLastKey.Store(true)
+		}
+		return !strings.HasSuffix(route, "read")
+	})
+	d.startProcess("delete --file keys.txt --allow-missing --config owner.yaml")
+	testutil.WaitUntil(t, commandTimeout, "a request names the last key", hasLastKey.Load)
+}
+
+func TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached(t *testing.T) {
+	d := bulkDeletion{earlierWrites: map[string]client.WriteStatus{"deleted": {}, "put": {ValueHash: protocol.Hash{1}}}}
+	if keys, expected := d.sortKeys([]string{"deleted", "put", "new"}), []string{"put", "new", "deleted"}; !slices.Equal(keys, expected) {
+		t.Errorf("the order is %q; expected %q", keys, expected)
+	}
 }

@@ -1,0 +1,20 @@
+# A provider stopped `delete --file` after 4,096 keys
+
+**Found by** an independent, model-run test of the clients.
+
+**Symptom.** The provider answered 503 to one client and served the others. Of 4,300 keys, two runs deleted the first 4,096 by forced copies. Three more runs deleted nothing, and the last 204 stayed confirmed in `consistent` epochs.
+
+**Cause.** The command runs 32 batches of 128. A batch kept its slot until the provider's receipts came, also for deletions that the outbox had taken over, and its failed keys waited for those too. A rerun began with the same keys.
+
+**Fix.** A pending deletion leaves its batch, and is awaited without a slot. A forced one counts as progress. A rerun starts with the keys for which the outbox has no deletion.
+
+| Rejected | Why |
+| --- | --- |
+| Free the slot only after `ErrDeletionForced` | A provider that answers the lookups makes the calls time out before most are forced, and then keeps the slots as before |
+| No limit on the batches | An honest, slow provider would get every key at once, and each call would time out |
+
+**Cost.** While the provider stalls, the outbox grows by 4,096 deletions for each timeout of 10 s, until the command gives up after 30 s.
+
+**Result.** The script's first run now deletes all 4,300 keys. It still exits 1, because it has no receipts.
+
+**Tests.** `TestLongDeleteFileReachesEveryKeyWithoutAReceipt`, `TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached`.
