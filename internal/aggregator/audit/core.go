@@ -262,6 +262,8 @@ type Status struct {
 	WithheldKey         string `json:"withheld_key,omitempty"`
 	// VoidedDeletionCount counts those whose signer was replaced before they applied.
 	VoidedDeletionCount int `json:"voided_deletions,omitempty"`
+	// PolicySuspension says how the log's owner policy differs from the ledger's, also while another suspension takes precedence.
+	PolicySuspension Suspension `json:"policy_suspension,omitempty"`
 }
 
 // GetStatus returns the current status.
@@ -271,6 +273,9 @@ func (c *Core) GetStatus() Status {
 		BundleCount: len(c.bundles), EvidenceCount: len(c.evidence), RepostedCount: c.reconciler.RepostedCount, HasReceiptBudget: c.hasReceiptBudget(),
 		ActiveSequence: c.handover.sequence, ForcedDeletionCount: c.countDeletions(deletionValid), WithheldKey: c.findDueKey(), IsCatchingUp: c.newDisk.isCatchingUp,
 		VoidedDeletionCount: c.countDeletions(deletionVoided),
+	}
+	if c.final != nil {
+		status.PolicySuspension = c.findPolicySuspension()
 	}
 	next := c.searchViews(c.getCheckpointedSize() + 1)
 	lacksView := next < len(c.views) && c.nowMillis >= c.views[next].addedMillis+behindDelayMillis

@@ -248,3 +248,17 @@ func TestPutOfTheRevokedKeyJustBeforeALateRevocationIsNotSaved(t *testing.T) {
 	c.forceAtAll(revocation)
 	testutil.ExpectFailure(t, c.checkWriteIsNeverSaved("p0", func() { c.applyForcedDeletion(*revocation) }))
 }
+
+func TestStatusShowsAWithheldPolicyBehindAnotherSuspension(t *testing.T) {
+	c := newFormat2Cluster(t)
+	m := c.members[0]
+	if actual := m.core.GetStatus().PolicySuspension; actual != "" {
+		t.Errorf("PolicySuspension is %q before any policy", actual)
+	}
+	c.finalizePolicy()
+	c.retireUnderPolicy(m)
+	c.requireSuspension(m, audit.SuspensionRetired)
+	if actual := m.core.GetStatus().PolicySuspension; actual != audit.SuspensionPolicyWithheld {
+		t.Errorf("PolicySuspension is %q; expected %q", actual, audit.SuspensionPolicyWithheld)
+	}
+}

@@ -95,6 +95,11 @@ func (d *Diagnosis) checkAggregators(o *Observation) {
 		slices.Sort(keys)
 		d.addProblemf(writeWithheld, "%d of %d aggregators cosign nothing until it deletes key %.1024q", len(withheld), len(group), slices.Compact(keys))
 	}
+	if withheld, _ := splitReports(group, func(status *aggregator.Status) bool {
+		return status.PolicySuspension != "" && status.PolicySuspension != status.Suspension
+	}); len(withheld) > len(group)-getQuorum(group) {
+		d.addProblemf(noConfirmation, "%d of %d aggregators report that the log's owner policy is not the ledger's, so a replaced key may still write", len(withheld), len(group))
+	}
 	if waiting, _ := splitReports(group, func(status *aggregator.Status) bool { return status.AwaitsEveryPeer }); len(waiting) > 0 {
 		d.addProblemf(nodeNotReady, "%d of %d aggregators have restarted since the conviction, and answer no fallback reads until they have heard from every peer and hold its last head; start each member that is down", len(waiting), len(group))
 	}

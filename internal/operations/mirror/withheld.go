@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
-	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -69,7 +68,7 @@ func (m *Mirror) recordMemberStatuses(group protocol.AggregatorGroup, statuses [
 	var sizes []uint64
 	var withheldCount int
 	for _, status := range statuses {
-		if status.WithheldKey != "" || status.Suspension == audit.SuspensionPolicyWithheld || status.Suspension == audit.SuspensionUnknownPolicy {
+		if status.WithheldKey != "" || status.PolicySuspension != "" {
 			withheldCount++
 		} else if status.CosignedSize > 0 {
 			sizes = append(sizes, status.CosignedSize)

@@ -14,7 +14,8 @@ import (
 func TestTrustedSizeFollowsTheMembers(t *testing.T) {
 	m := openMirror(t, Options{Path: t.TempDir()})
 	defer m.Close()
-	deletion, policy := aggregator.Status{Status: audit.Status{WithheldKey: "key"}}, aggregator.Status{Suspension: audit.SuspensionPolicyWithheld}
+	deletion := aggregator.Status{Status: audit.Status{WithheldKey: "key"}}
+	policy := aggregator.Status{Status: audit.Status{PolicySuspension: audit.SuspensionPolicyWithheld}, Suspension: audit.SuspensionMissingView}
 	var cosignedSize uint64
 	for _, step := range []struct {
 		name         string
