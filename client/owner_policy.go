@@ -78,7 +78,7 @@ func (c *Client) findMemberRecord(ctx context.Context, log *auditedLog, quorum [
 	return log.FindAgreedRecord(quorum, index, key)
 }
 
-// readMemberRecords returns the records of owner policies on which a quorum of the aggregators agrees.
+// readMemberRecords returns the records of reserved keys on which a quorum of the aggregators agrees.
 func (c *Client) readMemberRecords(ctx context.Context, log *auditedLog, queries []protocol.KeyQuery) (records []*protocol.Write, err error) {
 	batch, begin := c.joinMemberBatch(queries, false)
 	select {
@@ -105,15 +105,25 @@ func (c *Client) readMemberRecords(ctx context.Context, log *auditedLog, queries
 
 // HasOwnerPolicy reports whether a quorum of the aggregators has policy in the current log. It does not need the provider.
 func (c *Client) HasOwnerPolicy(ctx context.Context, policy *protocol.OwnerPolicy) (bool, error) {
-	if err := c.network.status.awaitRecent(ctx); err != nil {
-		return false, err
-	}
-	records, err := c.readMemberRecords(ctx, c.network.current.Load(), []protocol.KeyQuery{{Key: protocol.FormatPolicyKey(policy.Sequence), KnownVersion: protocol.AnyVersion}})
+	_, record, err := c.readReservedRecordAtMembers(ctx, protocol.FormatPolicyKey(policy.Sequence))
 	if err != nil {
 		return false, err
 	}
-	stored := protocol.DecodePolicy(records[0])
+	stored := protocol.DecodePolicy(record)
 	return stored != nil && slices.Equal(stored.Statement(), policy.Statement()), nil
+}
+
+// readReservedRecordAtMembers returns the current log, and its record of key or nil.
+func (c *Client) readReservedRecordAtMembers(ctx context.Context, key string) (*auditedLog, *protocol.Write, error) {
+	if err := c.network.status.awaitRecent(ctx); err != nil {
+		return nil, nil, err
+	}
+	log := c.network.current.Load()
+	records, err := c.readMemberRecords(ctx, log, []protocol.KeyQuery{{Key: key, KnownVersion: protocol.AnyVersion}})
+	if err != nil {
+		return nil, nil, err
+	}
+	return log, records[0], nil
 }
 
 // isOwner reports whether the signing key is the first key, or has turned out to be an online key. Servers refuse a replaced one.
@@ -197,8 +207,11 @@ func (c *Client) repeatAsOwner(ctx context.Context, mutations []outbox.Mutation,
 	return nil
 }
 
-// GetEntryFormat returns the entry format, 1 or 2, in a confirmed head of the current log.
+// GetEntryFormat returns the entry format, 1 or 2, in a confirmed head of the current log. For format 2, it does not need the provider.
 func (c *Client) GetEntryFormat(ctx context.Context) (int, error) {
+	if log, record, err := c.readReservedRecordAtMembers(ctx, protocol.ActivationKey); err == nil && log.Activate(record).HasFormat2() {
+		return 2, nil
+	}
 	observed, err := c.observeRecords(ctx, ConfirmationRequire, []string{protocol.ActivationKey})
 	if err != nil {
 		return 0, err

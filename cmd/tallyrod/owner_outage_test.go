@@ -146,3 +146,24 @@ func TestLongPolicyIsConfirmedDuringALedgerOutage(t *testing.T) {
 	c.waitForPolicy(policy)
 	c.runWithCode(0, "online", "put by-online-key --config online.yaml")
 }
+
+func TestLongFirstPolicyIsPostedWithoutTheProvider(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "value", "put demo/key --wait saved")
+	c.signFirstPolicy()
+	c.killNodes(deployment.RoleServer)
+	_, message := c.runWithCode(1, "", "owner apply first.json first.json-copy.json")
+	c.expectContains(message, "final on the ledger")
+	c.expectRetirementRefused("nodes/owner.key")
+	c.describeSuccessor()
+	for range 2 {
+		c.runWithCode(1, "", migrateArguments+" --config stolen.yaml")
+		c.signRequests("owner-requests/*[0-9a-f].json")
+	}
+	c.startSuccessor(" --config stolen.yaml")
+	c.expectItem(c.openClient("client.yaml", client.Options{}), "demo/key", 1, "value")
+	c.runWithCode(0, "online", "put by-online-key --config stolen.yaml")
+	c.runWithCode(1, "late", "put late --config owner.yaml")
+}

@@ -138,12 +138,16 @@ func TestRootsReplaceAStolenOnlineKey(t *testing.T) {
 	c.waitUntilConsistent(reader, 1)
 }
 
-// applyFirstPolicy makes stolen.key the online key.
-func (c *ownerCluster) applyFirstPolicy() {
+func (c *ownerCluster) signFirstPolicy() {
 	roots := strings.Join([]string{c.generateKey("root0"), c.generateKey("root1"), c.generateKey("root2")}, ",")
 	c.runCommand("owner propose first.json --threshold 2 --root " + roots + " --online-key " + c.generateKey("stolen"))
 	c.runCommand("owner sign first.json --key-file nodes/owner.key")
 	c.signRequests("first.json")
+}
+
+// applyFirstPolicy makes stolen.key the online key.
+func (c *ownerCluster) applyFirstPolicy() {
+	c.signFirstPolicy()
 	c.runCommand("owner apply first.json first.json-copy.json")
 }
 

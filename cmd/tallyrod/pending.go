@@ -202,9 +202,17 @@ func resendEarlierWrites(command *cobra.Command, c *client.Client, earlier []cli
 			return
 		}
 		for _, write := range unresolved {
-			printProgress(command, "earlier write of %s; 'tallyrod pending cancel %s' stops it", describeWrite(write), quoteShellWord(write.Key))
+			printProgress(command, "earlier write of %s; %s", describeWrite(write), describeCancellation(write))
 		}
 	}
+}
+
+func describeCancellation(write client.WriteStatus) string {
+	effect := "stops it"
+	if write.ValueHash == (protocol.Hash{}) {
+		effect = "works only until it is forced"
+	}
+	return fmt.Sprintf("'tallyrod pending cancel %s' %s", quoteShellWord(write.Key), effect)
 }
 
 // maxDescribedWrites is the number of writes above which a report only counts them.

@@ -60,3 +60,9 @@ func TestStatusDoesNotCallASkippedVersionSaved(t *testing.T) {
 	_, message := c.runWithCode(exitFailure, "", "status demo/key --version 3 --state-directory other")
 	c.expectContains(message, "has skipped it")
 }
+
+func TestReportPromisesNoCancellationOfADeletion(t *testing.T) {
+	if advice := describeCancellation(client.WriteStatus{Key: "key"}); strings.Contains(advice, "stops it") {
+		t.Errorf("the advice is %q; expected a condition", advice)
+	}
+}
