@@ -1,6 +1,7 @@
 package inbound
 
 import (
+	"encoding/binary"
 	"errors"
 	"net"
 	"os"
@@ -43,31 +44,50 @@ func newPublicListener(listener *net.TCPListener, usesTLS bool) (deadlineListene
 func (l *polledListener) Addr() net.Addr { return l.address }
 
 // Accept returns a *polledConn that no poller has yet.
-func (l *polledListener) Accept() (net.Conn, error) {
-	var descriptor int
-	var remote syscall.Sockaddr
-	var err error
+func (l *polledListener) Accept() (conn net.Conn, err error) {
 	waitErr := l.socket.Read(func(listener uintptr) bool {
-		for err = unix.EINTR; errors.Is(err, unix.EINTR) || errors.Is(err, unix.ECONNABORTED); {
-			descriptor, remote, err = syscall.Accept4(int(listener), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
-		}
+		conn, err = l.acceptNonblocking(listener)
 		return !errors.Is(err, unix.EAGAIN)
 	})
 	if waitErr != nil {
 		return nil, errors.Join(net.ErrClosed, waitErr)
 	}
-	if err != nil {
-		return nil, err
+	return conn, err
+}
+
+// acceptQueued returns nil unless a connection is in the accept queue. It may run during Accept.
+func acceptQueued(listener net.Listener) (conn net.Conn) {
+	if polled, isPolled := listener.(*polledListener); isPolled {
+		// Accept gets the same errors.
+		_ = polled.socket.Control(func(descriptor uintptr) { conn, _ = polled.acceptNonblocking(descriptor) })
 	}
-	conn := &polledConn{descriptor: descriptor, idle: make(chan struct{}, 1), localAddress: l.address}
+	return conn
+}
+
+// acceptNonblocking does not tell the scheduler, which could give the processor away and put the caller behind every runnable goroutine.
+func (l *polledListener) acceptNonblocking(listener uintptr) (net.Conn, error) {
+	var descriptor uintptr
+	var remote unix.RawSockaddrInet6
+	for errno := unix.EINTR; errno != 0; {
+		size := uint32(unix.SizeofSockaddrInet6)
+		descriptor, _, errno = syscall.RawSyscall6(unix.SYS_ACCEPT4, listener,
+			uintptr(unsafe.Pointer(&remote)), uintptr(unsafe.Pointer(&size)), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		if errno != 0 && errno != unix.EINTR && errno != unix.ECONNABORTED {
+			return nil, errno
+		}
+	}
+	conn := &polledConn{descriptor: int(descriptor), idle: make(chan struct{}, 1), localAddress: l.address}
 	conn.reading.ready, conn.writing.ready = make(chan struct{}, 1), make(chan struct{}, 1)
-	switch remote := remote.(type) {
-	case *syscall.SockaddrInet4:
-		conn.remoteAddress = net.TCPAddr{IP: remote.Addr[:], Port: remote.Port}
-	case *syscall.SockaddrInet6:
-		conn.remoteAddress = net.TCPAddr{IP: remote.Addr[:], Port: remote.Port}
+	conn.remoteAddress = net.TCPAddr{IP: remote.Addr[:], Port: int(binary.BigEndian.Uint16((*[2]byte)(unsafe.Pointer(&remote.Port))[:]))}
+	if remote.Family == unix.AF_INET {
+		conn.remoteAddress.IP = (*unix.RawSockaddrInet4)(unsafe.Pointer(&remote)).Addr[:]
 	}
 	return conn, nil
+}
+
+// refuseSocket closes a socket that no other goroutine has, likewise without the scheduler.
+func refuseSocket(socket net.Conn) {
+	_, _, _ = syscall.RawSyscall(unix.SYS_CLOSE, uintptr(socket.(*polledConn).descriptor), 0, 0)
 }
 
 // peekSocket returns the bytes that socket has received, up to the size of buffer, and leaves them unread. No other goroutine has socket yet.
@@ -78,6 +98,17 @@ func peekSocket(socket net.Conn, buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:count]
+}
+
+// resetOnClose makes the close of socket cost one packet instead of four, unless the client has yet to acknowledge data.
+func resetOnClose(socket net.Conn) {
+	if polled, isPolled := socket.(*polledConn); isPolled {
+		_ = polled.Control(func(descriptor uintptr) {
+			if count, err := unix.IoctlGetInt(int(descriptor), unix.SIOCOUTQ); err == nil && count == 0 {
+				_ = unix.SetsockoptLinger(int(descriptor), unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // An ordinary close follows a failure.
+			}
+		})
+	}
 }
 
 // isHungUp reports whether the client of a public port has closed socket. The poller may not have seen that yet.

@@ -101,6 +101,9 @@ func (s *Server) admitConn() bool {
 		}
 	}
 	if victim != nil {
+		if s.classifyHints != nil && victim.callCount.Load() == 0 {
+			resetOnClose(victim.socket)
+		}
 		victim.cancel()
 		s.removeConn(victim)
 	}

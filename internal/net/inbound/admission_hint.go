@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -14,6 +17,9 @@ import (
 
 // Up to maxExcessSockets may wait for admission beyond MaxConnections, in the reserved descriptors. The addresses of registered nodes have a further quarter.
 const maxExcessSockets = 512
+
+// At 10,000 dials a second, the accept queue of 4,096 is full after 400 ms.
+const acceptHelpInterval, maxHelpedAccepts = 5 * time.Millisecond, 1024
 
 // HandshakeClass selects the queue in which a ClientHello waits. The queues that have waiters take turns.
 type HandshakeClass uint8
@@ -80,13 +86,17 @@ func parseHints(record cryptobyte.String) (hints [][]byte, hasProtocols bool) {
 }
 
 // socketSorter keeps the kernel's accept queue short, which would otherwise drop the SYNs of urgent connections with all others.
-// It starts those at once. Ordinary sockets wait for Server.startConn in pending, and are closed if that has no room.
+// It starts those at once. Ordinary sockets wait for Server.startClassifiedConn in pending, and are closed if that has no room.
 type socketSorter struct {
-	server  *Server
-	pending chan pendingSocket
+	server *Server
+	ctx    context.Context
 	// excessLimit is maxExcessSockets, or less under a low descriptor limit.
 	excessLimit int
-	buffer      [maxFirstRecordBytes]byte
+	// lastAcceptTime is in nanoseconds since clockOrigin.
+	lastAcceptTime atomic.Int64
+	// running is read-locked by each helpAccept, and locked for good when pending is closed.
+	running sync.RWMutex
+	pending chan pendingSocket
 }
 
 type pendingSocket struct {
@@ -94,10 +104,10 @@ type pendingSocket struct {
 	class  helloClass
 }
 
-// startSocketSorter returns the function for each accepted socket, and the one to call after the last.
-func (s *Server) startSocketSorter(ctx context.Context) (sortSocket func(context.Context, net.Conn), stop func()) {
+// startSocketSorter returns a sorter that needs stop after the last sortSocket.
+func (s *Server) startSocketSorter(ctx context.Context) *socketSorter {
 	excessLimit := min(maxExcessSockets, GetConnectionLimit()/8)
-	sorter := &socketSorter{server: s, excessLimit: excessLimit, pending: make(chan pendingSocket, s.options.MaxConnections+2*excessLimit)}
+	sorter := &socketSorter{server: s, ctx: ctx, excessLimit: excessLimit, pending: make(chan pendingSocket, s.options.MaxConnections+2*excessLimit)}
 	s.goroutines.Go(func() {
 		for next := range sorter.pending {
 			if ctx.Err() != nil {
@@ -107,13 +117,19 @@ func (s *Server) startSocketSorter(ctx context.Context) (sortSocket func(context
 			}
 		}
 	})
-	return sorter.sortSocket, func() { close(sorter.pending) }
+	return sorter
+}
+
+func (s *socketSorter) stop() {
+	s.running.Lock()
+	close(s.pending)
 }
 
 func (s *socketSorter) sortSocket(ctx context.Context, socket net.Conn) {
-	server := s.server
-	class := server.classifyHello(peekSocket(socket, s.buffer[:]))
-	if class.get != nil {
+	server, buffer := s.server, firstRecordPool.Get().(*[maxFirstRecordBytes]byte)
+	s.lastAcceptTime.Store(int64(time.Since(clockOrigin)))
+	class := server.classifyHello(peekSocket(socket, buffer[:]))
+	if firstRecordPool.Put(buffer); class.get != nil {
 		if conn := server.addConn(ctx, socket, class); conn != nil {
 			go conn.serve()
 		}
@@ -121,9 +137,32 @@ func (s *socketSorter) sortSocket(ctx context.Context, socket net.Conn) {
 	}
 	excess := len(s.pending) - max(server.options.MaxConnections-int(server.connCount.Load()), 0)
 	if excess < s.excessLimit || (excess < s.excessLimit+s.excessLimit/reserveDivisor && server.handshakes.isNodeSource(getSourcePrefix(socket.RemoteAddr()))) {
-		s.pending <- pendingSocket{socket, class}
-	} else {
-		server.overloadCount.Add(1)
-		_ = socket.Close()
+		select {
+		case s.pending <- pendingSocket{socket, class}:
+			return
+		default:
+		}
+	}
+	server.overloadCount.Add(1)
+	refuseSocket(socket)
+}
+
+// helpAccept empties the accept queue if nothing has for acceptHelpInterval. Goroutines have no priorities, so under load that of
+// Serve waits for hundreds of milliseconds behind those of the connections, which therefore call this. s may be nil.
+func (s *socketSorter) helpAccept() {
+	if s == nil {
+		return
+	}
+	now, last := time.Since(clockOrigin), s.lastAcceptTime.Load()
+	if now-time.Duration(last) < acceptHelpInterval || !s.lastAcceptTime.CompareAndSwap(last, int64(now)) || !s.running.TryRLock() {
+		return
+	}
+	defer s.running.RUnlock()
+	for range maxHelpedAccepts {
+		socket := acceptQueued(s.server.listener)
+		if socket == nil {
+			return
+		}
+		s.sortSocket(s.ctx, socket)
 	}
 }

@@ -3,12 +3,14 @@ package inbound
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,5 +136,64 @@ func TestPrioritizedHandshakeIsEvictedLast(t *testing.T) {
 	exchanging.lastActive.Store(int64(now + firstCallTime))
 	if prioritized.getEvictionRank(now) <= exchanging.getEvictionRank(now) {
 		t.Error("a prioritized handshake is evicted before a connection that has just had its key exchange")
+	}
+}
+
+// Serve does not run, as if its goroutine waited for a processor.
+func TestConnectionsEmptyTheAcceptQueue(t *testing.T) {
+	t.Parallel()
+	server := listenEcho(t, ServerOptions{Key: protocol.GenerateKey()})
+	defer server.Close()
+	var hintCount atomic.Int64
+	server.SetHintClassifier(func([][]byte) func() HandshakeClass {
+		hintCount.Add(1)
+		return nil
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	server.sorter = server.startSocketSorter(ctx)
+	defer server.goroutines.Wait()
+	defer server.sorter.stop()
+	defer cancel()
+	record, sockets := captureClientHello(t, "matched"), make([]net.Conn, 3)
+	for index := range sockets {
+		socket, err := net.Dial("tcp", server.Address())
+		testutil.RequireNoError(t, err)
+		defer socket.Close()
+		_, err = socket.Write(record)
+		testutil.RequireNoError(t, err)
+		sockets[index] = socket
+	}
+	first, err := server.listener.Accept()
+	testutil.RequireNoError(t, err)
+	if first.RemoteAddr().String() != sockets[0].LocalAddr().String() {
+		t.Errorf("the remote address is %v; expected %v", first.RemoteAddr(), sockets[0].LocalAddr())
+	}
+	time.Sleep(acceptHelpInterval)
+	server.startConn(ctx, first)
+	testutil.WaitUntil(t, time.Minute, "all hints are read", func() bool { return hintCount.Load() == int64(len(sockets)) })
+}
+
+func TestEvictionSendsOneReset(t *testing.T) {
+	t.Parallel()
+	server := listenEcho(t, ServerOptions{Key: protocol.GenerateKey(), MaxConnections: 1})
+	server.SetHintClassifier(func([][]byte) func() HandshakeClass { return nil })
+	server.handshakes.freeSlots = 0
+	testutil.RunInBackground(t.Context(), t, server.Serve)
+	record, sockets := captureClientHello(t), make([]net.Conn, 2)
+	for index := range sockets {
+		socket, err := net.Dial("tcp", server.Address())
+		testutil.RequireNoError(t, err)
+		defer socket.Close()
+		_, err = socket.Write(record)
+		testutil.RequireNoError(t, err)
+		sockets[index] = socket
+		testutil.WaitUntil(t, time.Minute, "a ClientHello is queued", func() bool {
+			server.handshakes.mutex.Lock()
+			defer server.handshakes.mutex.Unlock()
+			return index > 0 || len(server.handshakes.sources) > 0
+		})
+	}
+	if _, err := sockets[0].Read(record); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the evicted connection ends with %v; expected ECONNRESET", err)
 	}
 }

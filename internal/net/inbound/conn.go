@@ -114,10 +114,16 @@ func (s *Server) addConn(ctx context.Context, socket net.Conn, class helloClass)
 }
 
 func (c *serverConn) serve() {
-	if c.class.get == nil {
+	isOrdinary := c.class.get == nil
+	if isOrdinary {
 		<-c.server.handshakes.unstarted
+		c.server.sorter.helpAccept()
 	}
-	switch applicationProtocol, err := c.runHandshake(); {
+	applicationProtocol, err := c.runHandshake()
+	if isOrdinary {
+		c.server.sorter.helpAccept()
+	}
+	switch {
 	case err != nil:
 		c.markStarted()
 	case applicationProtocol == framing.ProtocolHTTP2:

@@ -30,6 +30,12 @@ func newPublicListener(listener *net.TCPListener, _ bool) (deadlineListener, err
 	return listener, nil
 }
 
+func acceptQueued(net.Listener) net.Conn { return nil }
+
+func refuseSocket(socket net.Conn) { _ = socket.Close() }
+
+func resetOnClose(net.Conn) {}
+
 func peekSocket(net.Conn, []byte) []byte { return nil }
 
 func isHungUp(net.Conn) bool { return false }

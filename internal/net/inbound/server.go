@@ -119,6 +119,7 @@ type Server struct {
 	handshakes                      *handshakeQueue
 	handshakeCount, resumptionCount atomic.Int64
 	classifyHints                   HintClassifier // may be nil
+	sorter                          *socketSorter  // nil without classifyHints
 	// connCount is len(conns).
 	connCount atomic.Int64
 
@@ -237,9 +238,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	context.AfterFunc(ctx, s.Close)
 	startConn := s.startConn
 	if s.classifyHints != nil {
-		var stop func()
-		startConn, stop = s.startSocketSorter(ctx)
-		defer stop()
+		s.sorter = s.startSocketSorter(ctx)
+		startConn = s.sorter.sortSocket
+		defer s.sorter.stop()
 	}
 	for {
 		socket, err := s.listener.Accept()

@@ -61,6 +61,7 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	gathering := &framing.GatheringConn{Conn: admitted}
 	secured := tls.Server(gathering, server.tlsConfig)
 	if err := admitted.runHandshake(secured, server.options.IOTimeout); errors.Is(err, errHandshakeBacklog) {
+		resetOnClose(socket)
 		return "", server.recordOverload(err)
 	} else if err != nil {
 		return "", err
