@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
 	"github.com/tallyrod/tallyrod/internal/net/routing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -140,7 +141,7 @@ func (d *delivery) collectAcknowledgments(ctx context.Context) error {
 	schedule := d.NewRelaySchedule(d.log.newRelayConfig(ctx, relayTimeout, quorumTimeout))
 	d.log.network.status.prefetch(&d.client.affinity)
 	covered, err := relayedCall[*session.Delivery]{
-		log: d.log, affinity: &d.client.affinity, schedule: schedule, route: protocol.RouteRelayAttest, request: d.encoded,
+		log: d.log, affinity: &d.client.affinity, schedule: schedule, route: protocol.RouteRelayAttest, request: d.encoded, hint: d.GetHint(),
 		verifyResponse: func(ctx context.Context, encoded []byte) (*session.Delivery, bool) {
 			attempt := initial
 			d.receiveRelayed(ctx, &attempt, encoded)
@@ -247,6 +248,9 @@ func (d *delivery) collectFromGroup(ctx context.Context) ([]Acknowledgment, erro
 
 func (d *delivery) requestAcknowledgment(ctx context.Context, verifier *session.Delivery, aggregator *routing.Node) (Acknowledgment, error) {
 	var response protocol.Acknowledgment
+	if hint := verifier.GetHint(); hint != nil {
+		ctx = transport.WithHint(ctx, hint, nil)
+	}
 	if err := aggregator.CallWire(ctx, protocol.RouteAttest, d.encoded, &response); err != nil {
 		return Acknowledgment{}, err
 	}

@@ -19,6 +19,8 @@ type relayedCall[T any] struct {
 	schedule *session.RelaySchedule
 	route    string
 	request  []byte
+	// hint, unless it is nil, goes to a member that is dialed.
+	hint []byte
 	// verifyResponse checks the answer of a relay. Several calls may run concurrently, also after the end of run.
 	verifyResponse func(ctx context.Context, encoded []byte) (result T, isValid bool)
 	// askMembers is the direct step. It has returned when run does.
@@ -96,7 +98,9 @@ func (c relayedCall[T]) askRelay(ctx context.Context, relay int, listMembers fun
 		if err != nil {
 			return outcome
 		}
-		node = members[relay-1]
+		if node = members[relay-1]; c.hint != nil {
+			ctx = transport.WithHint(ctx, c.hint, nil)
+		}
 	} else {
 		defer c.log.network.watchRelayedCall(node)()
 	}

@@ -49,10 +49,12 @@ func (c *Client) startReports(requests []*session.ReportRequest) {
 
 func (c *Client) sendReport(request *session.ReportRequest, delivered <-chan struct{}) {
 	result := c.network.shareReport(request, func(request *session.ReportRequest) (session.ReportResult, bool) {
-		return c.network.callReportRoute(request, delivered)
+		return c.network.callReportRoute(request, delivered, func() {
+			c.updateSession(func(now time.Duration) { c.session.RecordHint(now, request) })
+		})
 	})
 	c.updateSession(func(now time.Duration) { c.session.FinishReport(now, request, result) })
-	if result != (session.ReportResult{}) && !result.IsOverloaded && !result.IsDropped && c.network.status.awaitRecent(c.network.ctx) == nil {
+	if result != (session.ReportResult{}) && !result.IsOverloaded && !result.IsDropped && !result.IsUnreachable && c.network.status.awaitRecent(c.network.ctx) == nil {
 		c.updateSession(func(now time.Duration) { c.session.TrustReport(now, request) })
 	}
 	_ = c.persist() // the next operation repeats a failed commit and reports it
@@ -99,11 +101,11 @@ func (n *Network) shareReport(request *session.ReportRequest, call func(*session
 }
 
 // callReportRoute gives up if delivered is closed before the request is sent. A member then skips the handshake.
-func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-chan struct{}) (result session.ReportResult, hasTimedOut bool) {
+func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-chan struct{}, onHint func()) (result session.ReportResult, hasTimedOut bool) {
 	parent, supersede := context.WithCancelCause(n.ctx)
 	defer supersede(nil)
 	var isSent atomic.Bool
-	hinted := transport.WithHint(parent, wire.Encode(&request.Message.View))
+	hinted := transport.WithHint(parent, wire.Encode(&request.Message.View), onHint)
 	ctx, cancel := context.WithTimeout(transport.WithProgress(hinted, func(int) { isSent.Store(true) }), reportTimeout)
 	defer cancel()
 	go func() {
@@ -122,7 +124,8 @@ func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-ch
 	}
 	if err != nil {
 		isDropped := !isSent.Load() && protocol.HasCode(err, protocol.CodeUnavailable) && !transport.IsUnreachable(err) && !errors.Is(err, transport.ErrKeyMismatch)
-		return session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded), IsDropped: isDropped}, errors.Is(ctx.Err(), context.DeadlineExceeded)
+		result = session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded), IsDropped: isDropped, IsUnreachable: transport.IsUnreachable(err)}
+		return result, errors.Is(ctx.Err(), context.DeadlineExceeded)
 	}
 	return request.VerifyAnswer(&answer), false
 }

@@ -50,6 +50,8 @@ type Attestation struct {
 	IsNew, IsScheduled bool
 	// areReceiptsReported says that there are receipts, and that f+1 aggregators kept each when the attestation was signed.
 	areReceiptsReported bool
+	// hasReports says that a report of this Core had delivered or was delivering each receipt then.
+	hasReports bool
 	// isConfirmed says that this Core has seen every view confirmed, or matched in a report of a protected session, so the audit covers them without the attestation.
 	isConfirmed bool
 	// protectedDeliveryCount is how many further deliveries have isProtected.
@@ -135,6 +137,7 @@ func (c *Core) sealSession(now time.Duration, isScheduled bool) []*Attestation {
 	sealed := c.addAttestations(Attestation{
 		Attestation:            protocol.Attestation{Log: s.Log, Operations: s.Operations.Head(), RejectedCount: s.RejectedCount},
 		areReceiptsReported:    len(c.receipts) > 0 && !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered }),
+		hasReports:             !slices.ContainsFunc(c.receipts, func(r receipt) bool { return !r.isAttested && !r.isDelivered && !r.view.isReporting() }),
 		isConfirmed:            c.findUnconfirmedTime() == Never && !slices.ContainsFunc(c.confirmation.views, func(view *pendingView) bool { return !view.isMatched() }),
 		protectedDeliveryCount: protectedDeliveryCount,
 		FirstOperation:         s.FirstOperation, Receipts: c.attestReceipts(), SignedAt: now, IsNew: true, IsScheduled: isScheduled,
@@ -292,7 +295,8 @@ func (c *Core) startDelivery(attestation *Attestation) *Delivery {
 	return &Delivery{
 		Attestation: attestation, IsPosted: attestation.Posted, WasCovered: attestation.isCovered, config: &c.config,
 		isLogRunning: isLogRunning, isDeferrable: isLogRunning && (attestation.isConfirmed || attestation.isMatched),
-		isProtected: attestation.protectedDeliveryCount >= 0,
+		isHinted:    isLogRunning && attestation.hasReports && c.areReportsHinted(),
+		isProtected: attestation.protectedDeliveryCount >= 0 && !slices.ContainsFunc(c.confirmation.views, (*pendingView).hasUnreachableQuorum),
 	}
 }
 

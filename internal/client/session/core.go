@@ -223,10 +223,12 @@ func (c *Core) Abandon() {
 	c.stopConfirming(func(*pendingView) bool { return true })
 }
 
-// Close fails every call and stops the schedule. Seal and deliveries still work, and each open report goes to every member.
+// Close fails every call and stops the schedule. Seal and deliveries still work, and each open report goes to every member, unless f+1 have had its hint.
 func (c *Core) Close() {
 	c.isClosed, c.retryAt = true, Never
-	c.reporter.attempt, c.reporter.repeatAt, c.getEffects().MayResumeReads = nil, 0, true
+	if c.getEffects().MayResumeReads = true; !c.areReportsHinted() {
+		c.reporter.attempt, c.reporter.repeatAt = nil, 0
+	}
 	c.EndSession()
 	c.stopSchedule()
 	c.finishCalls()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/protocol"
+	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
 // RelayTimeout is how long the provider has to relay a request before the client goes to the aggregators itself.
@@ -58,6 +59,8 @@ type Delivery struct {
 	isDeferrable bool
 	// isProtected says that no unconfirmed result has reached the application, and that this is one of the first maxProtectedDeliveries.
 	isProtected bool
+	// isHinted says that an honest member has had each open report's view in a ClientHello, and has not served it first.
+	isHinted bool
 	// hasBusyRelay and hasOverload are those of the RelaySchedule.
 	hasBusyRelay, hasOverload bool
 	// isScheduled is false if the application has requested the delivery.
@@ -82,6 +85,14 @@ func (d *Delivery) IsGroupReplaced() bool {
 // GetGroup returns the aggregators to ask.
 func (d *Delivery) GetGroup() protocol.AggregatorGroup {
 	return d.configuration.AggregatorGroups[d.configuration.SelectGroup(d.Attestation.Client)]
+}
+
+// GetHint returns the encoded view that a dial to a member names, or nil if a report names it or the audit needs none.
+func (d *Delivery) GetHint() []byte {
+	if views := d.Attestation.Views; !d.isDeferrable && !d.Attestation.hasReports && len(views) > 0 {
+		return wire.Encode(&views[len(views)-1])
+	}
+	return nil
 }
 
 // ReceiveRelayed verifies the acknowledgments that the provider relayed. They cover the attestation only if

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -98,4 +99,64 @@ func TestLoggedReadThatWaitsForItsReportNeedsNoBoundary(t *testing.T) {
 		h.advanceClock(5 * time.Second)
 		expectEqual(t, "boundary query under "+string(policy), h.requests.BoundaryQuery != nil, needsBoundary)
 	}
+}
+
+func TestOneSlowMemberPausesNoReadForLong(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readThroughMember(2700 * time.Millisecond)
+	h.advanceClock(4 * time.Second)
+	testutil.ExpectFailure(t, h.startRequiredRead())
+}
+
+// dropReports drops each request for duration, after its hint if isHinted. It returns the number of requests and of the provider's probes.
+func (h *harness) dropReports(duration time.Duration, isHinted bool) (requestCount, probeCount int) {
+	for end := h.now + duration; h.now < end; h.advanceClock(10 * time.Millisecond) {
+		for ; len(h.collectRequests().Reports) > 0; requestCount++ {
+			request := h.takeReport()
+			if isHinted {
+				h.RecordHint(h.now, request)
+			}
+			h.FinishReport(h.now, request, session.ReportResult{IsDropped: true})
+		}
+	}
+	return requestCount, len(h.collectRequests().ConfirmationQueries)
+}
+
+func TestHintedReportMakesNoFurtherDialAndKeepsProbingTheProvider(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyRequire, "key")
+	requestCount, probeCount := h.dropReports(5*time.Second, true)
+	expectEqual(t, "requests", requestCount, 2)
+	expectEqual(t, "probes", probeCount, 1)
+	h.Close()
+	requestCount, _ = h.dropReports(4900*time.Millisecond, true)
+	expectEqual(t, "requests of the closing session", requestCount, 0)
+	schedule := h.sealSession()[0].NewRelaySchedule(session.RelayConfig{
+		Ledger: &h.genesis.Ledger, Group: make(protocol.AggregatorGroup, 4), ProviderTimeout: session.RelayTimeout, Timeout: session.Never,
+		IsMemberConnected: func() bool { return false }, AreMembersOverloaded: func() bool { return true },
+	})
+	expectEqual(t, "steps of its attestation", traceRelaySchedule(schedule, "silent", "silent", "silent"), "end 2s")
+	if requestCount, _ = h.dropReports(21*time.Second, true); requestCount == 0 {
+		t.Error("the report is not repeated within 31 s")
+	}
+}
+
+func TestHintAfterTheTimeoutExtendsTheBackoff(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyRequire, "key")
+	h.advanceClock(6 * time.Second)
+	for range 2 {
+		h.RecordHint(h.now, h.takeReport())
+	}
+	requestCount, _ := h.dropReports(9900*time.Millisecond, true)
+	expectEqual(t, "further requests", requestCount, 0)
+}
+
+func TestNewViewDoesNotWaitForTheBackoffOfAHintedDecoy(t *testing.T) {
+	h := newHarness(t, manualConfig)
+	h.readKey(session.PolicyRequire, "decoy")
+	h.dropReports(500*time.Millisecond, true)
+	h.readKey(session.PolicyRequire, "key")
+	requestCount, _ := h.dropReports(100*time.Millisecond, true)
+	expectEqual(t, "the new view has gone to f+1 members", requestCount >= 2, true)
 }

@@ -69,11 +69,12 @@ type RelayConfig struct {
 //
 // The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
 // would lengthen, so the next member's relay follows it. f+1 include an honest one, and no quorum is left without them.
+// Only receipts that no report carries take the direct step even then, because any f+1 members can keep them.
 // While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none unless the provider has failed for good.
-// Once a relay is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
+// Once the provider is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
 type RelaySchedule struct {
 	RelayConfig
-	// HasBusyRelay says that a relay has been overloaded or has lacked a quorum, which all sessions then experience.
+	// HasBusyRelay says that the provider's relay has been overloaded or has lacked a quorum, which all sessions then experience. A member's can be so by itself.
 	HasBusyRelay bool
 	// HasOverload says that the request has ended with ErrRelaysSilent while the members were overloaded.
 	HasOverload bool
@@ -81,6 +82,9 @@ type RelaySchedule struct {
 	step time.Duration
 	// isDeferrable says that no verdict waits for the request.
 	isDeferrable bool
+	// needsDirect says that the request has receipts, which no relay takes, and that no report carries them.
+	// While the members are overloaded, that counts only with isPosted, because many restored sessions then have some.
+	needsDirect, isPosted bool
 	// relays are those that have been asked.
 	relays []relayState
 	// The next member is asked at memberAt. The first waits until dialAt if it needs a dial, which is 0 unless the provider may still answer a deferrable request.
@@ -116,7 +120,9 @@ func (q *BoundaryQuery) NewRelaySchedule(config RelayConfig) *RelaySchedule {
 
 // NewRelaySchedule returns the schedule of steps 1 and 2. If those fail, the driver passes it to ReceiveRelaySchedule.
 func (d *Delivery) NewRelaySchedule(config RelayConfig) *RelaySchedule {
-	return newRelaySchedule(config, d.isDeferrable)
+	s := newRelaySchedule(config, d.isDeferrable || (d.isProtected && d.isHinted && config.AreMembersOverloaded()))
+	s.needsDirect, s.isPosted = !d.isDeferrable && len(d.Attestation.Receipts) > 0 && !d.Attestation.hasReports, d.IsPosted
+	return s
 }
 
 func (s *RelaySchedule) addJitter(base, maxJitter time.Duration) time.Duration {
@@ -132,15 +138,15 @@ func (s *RelaySchedule) deferDial(sentAt time.Duration) {
 // Advance returns the relays to ask at now, and whether the direct step starts. Each relay that fails needs RecordFailure.
 // The error is ErrRelaysSilent, and ends the request. Otherwise the end of the direct step does.
 func (s *RelaySchedule) Advance(now time.Duration) (relays []int, startsDirect bool, err error) {
+	if now >= s.memberAt && now < s.endAt {
+		s.addMember(now)
+	}
 	if startsDirect = s.hasMemberAnswer && now >= s.turnsEndAt && !s.hasStartedDirect; startsDirect {
 		s.hasStartedDirect, s.endAt = true, Never
 	}
 	if now >= s.endAt {
 		s.HasOverload = s.AreMembersOverloaded()
 		return nil, false, ErrRelaysSilent
-	}
-	if now >= s.memberAt {
-		s.addMember(now)
 	}
 	for relay := range s.relays {
 		if now >= s.relays[relay].dueAt {
@@ -169,6 +175,7 @@ func (s *RelaySchedule) addMember(now time.Duration) {
 		s.memberAt = now + (s.turnsEndAt-now)/time.Duration(remainingCount)
 	} else {
 		s.memberAt, s.endAt = Never, max(now, s.turnsEndAt)+min(s.DirectTimeout, s.Timeout/3)
+		s.hasMemberAnswer = s.hasMemberAnswer || (s.needsDirect && (s.isPosted || !s.AreMembersOverloaded()))
 	}
 }
 
@@ -191,7 +198,7 @@ func (s *RelaySchedule) RecordFailure(now time.Duration, relay int, failure Rela
 		if failed.retryDelay = min(max(2*failed.retryDelay, s.step), maxRetrySteps*s.step); isOverloaded {
 			failed.retryDelay = overloadRetrySteps * s.step
 		}
-		failed.dueAt, s.HasBusyRelay = now+s.addJitter(failed.retryDelay, failed.retryDelay), true
+		failed.dueAt, s.HasBusyRelay = now+s.addJitter(failed.retryDelay, failed.retryDelay), s.HasBusyRelay || relay == RelayProvider
 	}
 	switch {
 	case relay != RelayProvider && failure != RelayInvalid && s.isDeferrable && s.HasBusyRelay && !s.hasMemberAnswer && !isOverloaded:

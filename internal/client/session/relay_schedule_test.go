@@ -55,6 +55,8 @@ func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
 		{true, true, 4, 0, session.Never, "busy busy busy", "member 0s, member 4s, end 4s"},
 		{true, false, 4, 0, session.Never, "failed failed", "member 0s, direct 0s"},
 		{true, false, 4, 0, session.Never, "silent silent silent", "member 2s, member 6s, end 11s"},
+		{true, false, 4, 0, session.Never, "silent silent busy", "member 2s, member 6s, direct 6s"},
+		{true, true, 4, 0, session.Never, "silent busy", "member 1s, direct 5s"},
 		{true, false, 4, 1, 3 * time.Second, "busy silent silent", "member 1s, member 1.5s, end 2.5s"},
 		{false, false, 4, 0, session.Never, "busy unreachable", "member 0s, direct 0s"},
 		{false, true, 4, 0, session.Never, "busy busy unreachable overloaded", "member 0s, member 3.5s, end 8.5s"},
@@ -138,4 +140,66 @@ func TestMatchedReportSparesAProtectedSessionTheBoundaryAndTheLedger(t *testing.
 		expectEqual(t, fmt.Sprint("no query under ", policy), h.collectRequests().BoundaryQuery == nil, expected)
 		expectEqual(t, fmt.Sprint("IsRedundant under ", policy), h.sealSession()[0].IsRedundant(), expected)
 	}
+}
+
+func TestRestoredReceiptsPassSilentMembers(t *testing.T) {
+	for _, isSealedFirst := range []bool{false, true} {
+		for _, isOverloaded := range []bool{false, true} {
+			h := newHarness(t, manualConfig)
+			h.readConfirmed()
+			if h.readKey(session.PolicyBackground, "key"); isSealedFirst {
+				h.sealSession()
+			}
+			h.restartCore()
+			delivery := h.sealSession()[0]
+			delivery.IsPosted = isOverloaded
+			schedule := delivery.NewRelaySchedule(session.RelayConfig{
+				Ledger: &h.genesis.Ledger, Group: make(protocol.AggregatorGroup, 4), ProviderTimeout: session.RelayTimeout, DirectTimeout: 5 * time.Second, Timeout: session.Never,
+				IsMemberConnected: func() bool { return false }, AreMembersOverloaded: func() bool { return isOverloaded },
+			})
+			expectEqual(t, "steps", traceRelaySchedule(schedule, "silent", "silent", "silent"), "member 1s, direct 3.5s")
+		}
+	}
+}
+
+// failReports gives each report the result for its member, until the session attests or duration has passed.
+func (h *harness) failReports(duration time.Duration, getResult func(member int) session.ReportResult) (elapsed time.Duration) {
+	for ; len(h.collectRequests().Deliveries) == 0 && elapsed < duration; elapsed += 10 * time.Millisecond {
+		for len(h.collectRequests().Reports) > 0 {
+			request := h.takeReport()
+			h.FinishReport(h.now, request, getResult(request.Member))
+		}
+		h.advanceClock(10 * time.Millisecond)
+	}
+	return elapsed
+}
+
+// The previous attestation is recent, and one member feigns an overload.
+func TestRequiredViewThatReachesNoMemberGoesToTheLedgerEarly(t *testing.T) {
+	h := newHarness(t, session.Config{})
+	epoch := h.genesis.Ledger.EpochDuration()
+	h.readConfirmed()
+	h.advanceClock(epoch)
+	previous := takeFirst(t, &h.collectRequests().Deliveries)
+	previous.IsCovered = true
+	h.FinishDelivery(h.now, previous)
+	h.readKey(session.PolicyRequire, "key")
+	elapsed := h.failReports(epoch, func(member int) session.ReportResult {
+		return session.ReportResult{IsDropped: member == 0, IsUnreachable: member != 0}
+	})
+	expectEqual(t, "time to the attestation", elapsed, epoch/4)
+	delivery := takeFirst(t, &h.requests.Deliveries)
+	delivery.ReceiveRelaySchedule(&session.RelaySchedule{HasOverload: true})
+	expectEqual(t, "SkipsPost", delivery.SkipsPost(), false)
+}
+
+func TestRequiredViewAtOverloadedMembersStartsNoEarlyAttestation(t *testing.T) {
+	h := newHarness(t, session.Config{})
+	epoch := h.genesis.Ledger.EpochDuration()
+	h.readConfirmed()
+	h.readKey(session.PolicyRequire, "key")
+	elapsed := h.failReports(2*epoch, func(member int) session.ReportResult {
+		return session.ReportResult{IsDropped: member < 2, IsUnreachable: member >= 2}
+	})
+	expectEqual(t, "time to the attestation", elapsed, epoch)
 }

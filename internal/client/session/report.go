@@ -22,8 +22,10 @@ type report struct {
 	isTrusted bool
 	// answered have returned an answer themselves, failed an error, and late neither in time.
 	answered, failed, late protocol.MemberSet
-	// dropped have failed with ReportResult.IsDropped.
-	dropped protocol.MemberSet
+	// dropped have failed with ReportResult.IsDropped. The latest request to each of unreachable had ReportResult.IsUnreachable.
+	dropped, unreachable protocol.MemberSet
+	// hinted have had the view in a ClientHello.
+	hinted protocol.MemberSet
 	// round has the members that were asked since all last were.
 	round protocol.MemberSet
 	reportTally
@@ -59,6 +61,14 @@ func (r *report) hasHonestMember(members protocol.MemberSet) bool {
 
 // hasOverloadedMember reports whether an honest member was late or has dropped the connection.
 func (r *report) hasOverloadedMember() bool { return r.hasHonestMember(r.late | r.dropped) }
+
+// isHinted reports whether an honest member has had the view of a required report before the handshake, and none has answered.
+func (r *report) isHinted() bool { return r.isRequired && r.signed == 0 && r.hasHonestMember(r.hinted) }
+
+// isUnreachable reports whether an honest member accepts no connection, and none is known to have the open report or to be overloaded.
+func (r *report) isUnreachable() bool {
+	return r.hasHonestMember(r.unreachable) && !r.hasHonestMember(r.signed|r.dropped|r.hinted) && r.isOpen()
+}
 
 func (r *report) hasAllMembers(members protocol.MemberSet) bool {
 	return members.Count() == len(r.cosigners.Group)
@@ -116,6 +126,8 @@ type ReportResult struct {
 	IsOverloaded bool
 	// IsDropped is set by the driver if the member has closed the connection without an answer, as a full one does.
 	IsDropped bool
+	// IsUnreachable is set by the driver if the request had no TCP connection.
+	IsUnreachable bool
 
 	reportTally
 }

@@ -24,7 +24,9 @@ const (
 	// Under PolicyRequire, an attempt waits for one to three overloadDelay once f+1 members are late or have dropped the connection.
 	// An honest one is then overloaded, and further dials would prolong that.
 	overloadDelay = 2 * time.Second
-	// The provider is asked overloadProbeTime before such an attempt, because its answer saves a dial.
+	// hintedOverloadDelay replaces it once f+1 members have had the view in a ClientHello. An honest one serves a victim first, so this is none.
+	hintedOverloadDelay = 10 * time.Second
+	// The provider is asked overloadProbeTime before such an attempt, because its answer saves a dial, and each pauseProbeInterval until then.
 	overloadProbeTime = 600 * time.Millisecond
 	// maxAttemptReceipts bounds an attempt, unless the previous one has failed. It then has the receipts of one full report.
 	maxAttemptReceipts = 4 * protocol.MaxUploadedReceipts
@@ -62,8 +64,9 @@ type reporter struct {
 	// failureCount counts the consecutive attempts that have left a report open. repeatAt is the end of their backoff.
 	failureCount int
 	repeatAt     time.Duration
-	// isOverloaded says that the backoff is for overloaded members, and needsProbe that the provider is still to be asked in it.
+	// isOverloaded says that the backoff is for overloaded members, and needsProbe that the provider is still to be asked in it, at probeAt.
 	isOverloaded, needsProbe bool
+	probeAt                  time.Duration
 	// waitingSince is when the first of the reports was opened, or the latest one acknowledged.
 	waitingSince time.Duration
 	// hasRelayFailed says that a relayed attempt has left a report open, and that the provider has confirmed no response since.
@@ -118,7 +121,7 @@ func (c *Core) getReportTime() time.Duration {
 		earliest = r.repeatAt
 	}
 	if len(r.reports) > 0 && r.needsProbe {
-		earliest = max(r.repeatAt-overloadProbeTime, 0)
+		earliest = min(r.probeAt, r.repeatAt)
 	}
 	for _, view := range c.confirmation.views {
 		if view.awaitsReport() {
@@ -153,14 +156,44 @@ func (c *Core) advanceReports(now time.Duration) {
 			view.reports[0].dueAt = dueAt
 		}
 	}
-	if c.removeClosedReports(); len(r.reports) > 0 && r.needsProbe && now >= r.repeatAt-overloadProbeTime {
-		r.needsProbe = false
+	if c.removeClosedReports(); len(r.reports) > 0 && r.needsProbe && now >= min(r.probeAt, r.repeatAt) {
+		r.scheduleProbe(now)
 		c.startViolationQueries(slices.Clone(r.reports))
 		c.startProbe(r.reports[0])
 	}
 	if len(r.reports) > 0 && now >= r.repeatAt {
 		c.startAttempt(now)
 	}
+}
+
+func (r *reporter) scheduleProbe(now time.Duration) {
+	lastAt := r.repeatAt - overloadProbeTime
+	if r.probeAt, r.needsProbe = lastAt, now < lastAt; lastAt-now > 3*pauseProbeInterval/2 {
+		r.probeAt = now + pauseProbeInterval
+	}
+}
+
+// RecordHint records that a ClientHello to the member of request has named its view (journal/view-hints.md). A driver need not send any.
+func (c *Core) RecordHint(now time.Duration, request *ReportRequest) {
+	wasHinted := c.areReportsHinted()
+	// On a congested path, a connection can take longer than the attempt.
+	if request.report.hinted |= 1 << request.Member; !wasHinted && c.areReportsHinted() && c.reporter.isOverloaded && c.reporter.attempt == nil {
+		c.startOverloadBackoff(now)
+	}
+}
+
+func (c *Core) startOverloadBackoff(now time.Duration) {
+	r, delay := &c.reporter, overloadDelay
+	if c.areReportsHinted() {
+		delay = hintedOverloadDelay
+	}
+	r.repeatAt, r.isOverloaded = now+delay+c.drawDuration(2*delay), true
+	r.scheduleProbe(now)
+}
+
+// areReportsHinted reports whether there is an open report, and each has isHinted.
+func (c *Core) areReportsHinted() bool {
+	return c.NeedsReports() && !slices.ContainsFunc(c.reporter.reports, func(open *report) bool { return open.isOpen() && !open.isHinted() })
 }
 
 func (c *Core) startAttempt(now time.Duration) {
@@ -200,7 +233,7 @@ func (c *Core) startAttempt(now time.Duration) {
 	for _, sent := range attempt.reports {
 		sent.round |= 1 << attempt.member
 		for member := range group {
-			if member == attempt.member || c.isClosed { // A closing client cannot repeat it.
+			if member == attempt.member || (c.isClosed && !sent.isHinted()) { // A closing client cannot repeat it.
 				request := &ReportRequest{Cosigners: sent.cosigners, Member: member, Message: sent.message, report: sent, attempt: attempt}
 				request.Message.NeedsForwarding = member == attempt.member
 				c.getEffects().Reports, attempt.pendingCount = append(c.getEffects().Reports, request), attempt.pendingCount+1
@@ -245,8 +278,8 @@ func (c *Core) endAttempt(now time.Duration) {
 		return
 	}
 	r.member, r.failureCount = r.member+1, r.failureCount+1
-	if first := attempt.reports[0]; first.isRequired && first.signed == 0 && first.hasOverloadedMember() && !c.isClosed {
-		r.repeatAt, r.isOverloaded, r.needsProbe = now+overloadDelay+c.drawDuration(2*overloadDelay), true, true
+	if first := attempt.reports[0]; first.isRequired && first.signed == 0 && first.hasOverloadedMember() && (!c.isClosed || c.areReportsHinted()) {
+		c.startOverloadBackoff(now)
 		return
 	}
 	if slices.ContainsFunc(r.reports, func(open *report) bool { return open.isOpen() && open.isAwaited && !open.isDecided() }) {
@@ -288,6 +321,9 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 		sent.answered |= 1 << request.Member
 	} else {
 		sent.failed |= 1 << request.Member
+	}
+	if sent.unreachable &^= 1 << request.Member; result.IsUnreachable {
+		sent.unreachable |= 1 << request.Member
 	}
 	if result.IsDropped {
 		sent.dropped |= 1 << request.Member

@@ -51,7 +51,7 @@ func SelectBoundary(ledger *protocol.LedgerParameters, answers []protocol.EpochR
 // the first operation. Once a view stays unconfirmed, it is due at the next boundary (journal/attestation-by-age.md).
 //
 // Whatever the aggregators answer, a client is never more than one attestation ahead
-// of one per epoch. It uses that allowance only for a known boundary, because G2
+// of one per epoch. It uses that allowance only for a known boundary or unreachable members, because G2
 // needs the attestation there even if the previous one came at another time.
 type schedule struct {
 	// While the schedule runs, either dueAt or query is set. At dueAt the client attests if isPlanned is set, and otherwise asks for the boundary.
@@ -108,6 +108,9 @@ func (c *Core) getScheduleTime() time.Duration {
 	if unconfirmedAt := c.findUnconfirmedTime(); !s.needsBoundary && s.dueAt != Never && unconfirmedAt != Never {
 		return min(s.dueAt, unconfirmedAt+ledger.EpochDuration()/queryDivisor)
 	}
+	if unreachableAt := c.findUnreachableTime(); unreachableAt != Never {
+		return min(s.dueAt, unreachableAt)
+	}
 	boundaryAt := s.knownEpochAt + time.Duration(int64(s.dueEpoch-s.knownEpoch))*ledger.EpochDuration()
 	if !s.isPlanned || s.dueEpoch == 0 || boundaryAt > s.dueAt {
 		return s.dueAt
@@ -127,11 +130,33 @@ func (c *Core) findUnconfirmedTime() time.Duration {
 	}
 	earliest, isProtected := Never, len(c.confirmation.views) > 0 && c.isProtected()
 	for _, view := range c.confirmation.views {
-		if isReporting := view.step <= stepAggregators || view.hasOpenReport(); !isProtected || !view.isRequired || (!isReporting && !view.isMatched()) {
+		if !isProtected || !view.isRequired || (!view.isReporting() && !view.isMatched()) {
 			earliest = min(earliest, view.receivedAt)
 		}
 	}
 	return max(earliest, c.schedule.startedAt)
+}
+
+// findUnreachableTime returns when the session attests because the report of a view finds no honest member, or Never. The ledger
+// is then the view's only way to the audit. A BoundaryQuery would fail too, or let the provider move the post beyond the window.
+func (c *Core) findUnreachableTime() time.Duration {
+	s, epochDuration, earliest := &c.schedule, c.config.Ledger.EpochDuration(), Never
+	if s.needsBoundary || s.dueAt == Never || c.isBacklogged() {
+		return Never
+	}
+	for _, view := range c.confirmation.views {
+		if slices.ContainsFunc(view.reports, (*report).isUnreachable) {
+			earliest = min(earliest, max(view.receivedAt, s.startedAt)+epochDuration/fallbackDivisor)
+		}
+	}
+	return max(earliest, s.nextAttestationAt-epochDuration)
+}
+
+func (v *pendingView) isReporting() bool { return v.step <= stepAggregators || v.hasOpenReport() }
+
+// hasUnreachableQuorum reports whether 2f+1 members have accepted no connection for the view, so that the others may feign an overload.
+func (v *pendingView) hasUnreachableQuorum() bool {
+	return slices.ContainsFunc(v.reports, func(sent *report) bool { return sent.isUnreachable() && sent.cosigners.IsQuorum(sent.unreachable) })
 }
 
 // isMatched reports whether an honest member has answered that its log has the view, and none that it lacks it.
@@ -219,7 +244,7 @@ func (c *Core) planAttestation(sessionAge time.Duration, nextEpoch uint64, remai
 func (c *Core) attestIfAdmitted(now time.Duration) {
 	s, epochDuration := &c.schedule, c.config.Ledger.EpochDuration()
 	earliest, retryAt := s.nextAttestationAt, now+epochDuration/fallbackDivisor
-	if s.dueEpoch != 0 {
+	if s.dueEpoch != 0 || now >= c.findUnreachableTime() {
 		earliest -= epochDuration
 	}
 	switch {

@@ -17,7 +17,7 @@
 //     and go first.
 //   - Connections not yet accepted: On Linux, one without a ClientHello is accepted after 1 s.
 //   - With a [HintClassifier]: The classes of handshakes take turns. The accept queue is emptied at once, and an ordinary connection
-//     is closed if 512 wait for admission beyond max_connections.
+//     is closed if 512 wait for admission beyond max_connections. On Linux, an eviction resets a connection that has nothing in flight.
 //   - Pipelined HTTP/1.1 requests: On Linux, 8 small ones of a connection run at once. Others wait for the earlier responses.
 //   - Unanswered calls: 65,536. A connection with over 64 may hold no more than remain free.
 //   - A stream whose call was refused with 429: Its buffered calls of that route are refused too. On Linux it then waits for one of 1,000

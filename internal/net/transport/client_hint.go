@@ -14,10 +14,17 @@ const hintDialDelay = 500 * time.Millisecond
 
 type hintKey struct{}
 
-// WithHint makes an HTTP call that needs a connection send hint in the ClientHello, unencrypted, so that the node can
-// serve that handshake first (journal/view-hints.md). hint has at most 241 bytes. A node or proxy that knows no hints ignores it.
-func WithHint(ctx context.Context, hint []byte) context.Context {
-	return context.WithValue(ctx, hintKey{}, framing.ProtocolHintPrefix+string(hint))
+// hint is the value of hintKey.
+type hint struct {
+	name   string // for ALPN
+	onSent func()
+}
+
+// WithHint makes an HTTP call that needs a connection send content in the ClientHello, unencrypted, so that the node can
+// serve that handshake first (journal/view-hints.md). content has at most 241 bytes. A node or proxy that knows no hints ignores it.
+// onSent, unless it is nil, runs on its own goroutine when the node has accepted a connection for that ClientHello.
+func WithHint(ctx context.Context, content []byte, onSent func()) context.Context {
+	return context.WithValue(ctx, hintKey{}, hint{framing.ProtocolHintPrefix + string(content), onSent})
 }
 
 func (t target) getTLSConfig() *tls.Config {
@@ -39,10 +46,13 @@ func (p *connPool) takeHints() (hints []string) {
 	defer p.mutex.Unlock()
 	for element := p.waiters.Back(); element != nil && len(hints) < framing.MaxHints; element = element.Prev() {
 		waiting := element.Value.(*connWaiter)
-		if waiting.hint != "" && !slices.Contains(hints, waiting.hint) {
-			hints = append(hints, waiting.hint)
+		if name := waiting.hint.name; name != "" && !slices.Contains(hints, name) {
+			hints = append(hints, name)
 		}
-		waiting.hint = ""
+		if waiting.hint.onSent != nil {
+			go waiting.hint.onSent()
+		}
+		waiting.hint = hint{}
 	}
 	if len(hints) > 0 {
 		p.sentHints = hints
@@ -54,11 +64,11 @@ func (p *connPool) takeHints() (hints []string) {
 
 // addHint gives waiting the hint of ctx, if that has one. The call runs stop when it waits no more.
 func (p *connPool) addHint(ctx context.Context, waiting *connWaiter) (stop func() bool) {
-	hint, _ := ctx.Value(hintKey{}).(string)
-	if hint == "" || p.target.tlsConfig == nil {
+	added, found := ctx.Value(hintKey{}).(hint)
+	if !found || p.target.tlsConfig == nil {
 		return func() bool { return false }
 	}
-	waiting.hint = hint
+	waiting.hint = added
 	// The provider can start a handshake that is queued for seconds, with a harmless view, just before it cheats.
 	return time.AfterFunc(hintDialDelay, func() {
 		p.mutex.Lock()
@@ -73,7 +83,7 @@ func (p *connPool) addHint(ctx context.Context, waiting *connWaiter) (stop func(
 // hasNewHint reports whether a waiter has a hint that the node has not just received.
 func (p *connPool) hasNewHint() bool {
 	for element := p.waiters.Back(); element != nil; element = element.Prev() {
-		if hint := element.Value.(*connWaiter).hint; hint != "" && !slices.Contains(p.sentHints, hint) {
+		if name := element.Value.(*connWaiter).hint.name; name != "" && !slices.Contains(p.sentHints, name) {
 			return true
 		}
 	}

@@ -48,7 +48,7 @@ func TestNewHintDoesNotWaitForAQueuedHandshake(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, listHints := newHintedClient(t, 8*time.Second)
 		for _, hint := range []string{"decoy", "decoy", "forked"} {
-			go func() { _, _ = client.Call(WithHint(t.Context(), []byte(hint)), protocol.RouteReport, nil) }()
+			go func() { _, _ = client.Call(WithHint(t.Context(), []byte(hint), nil), protocol.RouteReport, nil) }()
 			time.Sleep(hintDialDelay + time.Millisecond)
 		}
 		if hints := listHints(); len(hints) != 2 || hints[0] != "decoy" || !strings.HasPrefix(hints[1], "forked") {
@@ -64,7 +64,7 @@ func TestOnlyANewHintEndsTheDialBackoff(t *testing.T) {
 		client, listHints := newHintedClient(t, 0)
 		defer client.Close()
 		for _, hint := range []string{"decoy", "decoy", "decoy", "forked", "forked"} {
-			_, _ = client.Call(WithHint(t.Context(), []byte(hint)), protocol.RouteReport, nil)
+			_, _ = client.Call(WithHint(t.Context(), []byte(hint), nil), protocol.RouteReport, nil)
 		}
 		if hints, expected := listHints(), []string{"decoy", "decoy", "forked"}; !slices.Equal(hints, expected) {
 			t.Errorf("the ClientHellos have the hints %q; expected %q", hints, expected)

@@ -77,8 +77,8 @@ type connWaiter struct {
 	request []byte
 	// sent is notified when the request is pipelined. The call reports that itself, because no callback may run under connPool.mutex.
 	sent chan struct{}
-	// hint is the ALPN name for WithHint until a ClientHello has it, and otherwise empty.
-	hint string
+	// hint is that of WithHint until a ClientHello has it, and otherwise zero.
+	hint hint
 }
 
 type httpConn struct {

@@ -21,6 +21,8 @@ for (const [isDeferrable, behaviors, expected] of [
   [true, "busy overloaded", "end 4000"],
   [false, "busy busy busy overloaded", "member 0, member 3500, end 8500"],
   [true, "failed failed", "member 0, direct 0"],
+  [true, "silent silent busy", "member 2000, member 6000, direct 6000"],
+  [false, "silent silent silent restored", "member 1000, member 3500, direct 3500"],
   [true, "silent silent silent", "member 2000, member 6000, end 11000"],
 ] as const) {
   test(`the steps of ${isDeferrable ? "a deferrable" : "an urgent"} request to the relays "${behaviors}"`, (context) =>
@@ -44,6 +46,7 @@ for (const [isDeferrable, behaviors, expected] of [
         providerTimeoutMs: 1000,
         directTimeoutMs: 5000,
         isDeferrable,
+        needsDirect: () => behaviors.endsWith("restored"),
         parse: () => Promise.resolve(formatStep("relayed")),
         askMembers: () => Promise.resolve(formatStep("direct")),
       }).catch(() => formatStep("end"));

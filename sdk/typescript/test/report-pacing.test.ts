@@ -1,6 +1,7 @@
 // What spares the aggregators the reports of sessions that are no victims, in virtual time.
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { Attester } from "../src/client/attester.js";
 import { Report } from "../src/client/report.js";
 import type { TransportRequest } from "../src/index.js";
 import { getElement } from "../src/protocol/check.js";
@@ -100,4 +101,20 @@ test("the provider ends only the first of two pauses", (context) =>
       assert.equal(confirmer.areReadsPaused, isPaused);
     }
     await stop();
+  }));
+
+test("a required view that reaches no member is attested after a quarter of an epoch, unless the members are overloaded", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const isOverloaded of [false, true]) {
+      const client = assembleReporter(context, {});
+      if (isOverloaded) context.mock.getter(client.network.memberMonitor, "load", () => "overloaded");
+      const startedAt = Date.now();
+      let epochCount = Infinity;
+      const attester = new Attester(client, client.confirmer, () => (epochCount = (Date.now() - startedAt) / client.network.epochMs));
+      client.confirmer.addView(requiredView, []);
+      attester.scheduleAttestation();
+      await sleep(client.network.epochMs + 100);
+      assert.equal(epochCount.toFixed(2), isOverloaded ? "1.00" : "0.25");
+      await client.stop();
+    }
   }));

@@ -11,6 +11,7 @@ import { type Context, reportError } from "./context.js";
 import { Delivery } from "./delivery.js";
 import { notifyListener } from "./options.js";
 import { ProgressFollower } from "./progress.js";
+import type { Report } from "./report.js";
 import { type AttestationResult, NotCoveredError } from "./results.js";
 import { encodeSchedule, FALLBACK_FRACTION, findSpreadTime, restoreSchedule, type ScheduleState, waitUntilDue } from "./schedule.js";
 import {
@@ -72,7 +73,12 @@ export class Attester {
       // A failing store must not keep the views from the audit, so the schedule does not wait for it.
       const { state, network } = context;
       runDetached(state.store.get(SCHEDULE_KEY).then((stored) => restoreSchedule(this.#schedule, stored, network.epochMs)));
-      await waitUntilDue(context, this.#schedule, () => this.#findUnconfirmedTime());
+      await waitUntilDue(
+        context,
+        this.#schedule,
+        () => this.#findUnconfirmedTime(),
+        () => this.#findUnreachableTime(),
+      );
       runDetached(state.update((_, changes) => changes.set(SCHEDULE_KEY, encodeSchedule(this.#schedule))));
       await this.#spreadAttestation();
       await this.#linkViews(context.scope);
@@ -107,6 +113,15 @@ export class Attester {
     const isProtected = this.confirmer.isProtected([]);
     const counted = pending.filter((view) => !isProtected || (view.step === "ended" && !hasOpenReport(view) && !isViewMatched(view)));
     return hasUnknownView || unlinkedViews.length > 0 || rejectedCount > 0 ? 0 : Math.min(...counted.map(({ receivedAt }) => receivedAt));
+  }
+
+  /** Returns the time of the first view whose report finds no honest member, or Infinity. `fetch` shows no dial, so any response means an overload. */
+  #findUnreachableTime(): number {
+    if (this.context.network.memberMonitor.load === "overloaded") return Infinity;
+    const isUnreachable = (report: Report) =>
+      report.isOpen && report.hasHonestMember(report.overloaded) && !report.hasHonestMember(report.signed);
+    const views = this.confirmer.listViews().filter(({ reports }) => reports?.some(isUnreachable));
+    return Math.min(...views.map(({ receivedAt }) => receivedAt));
   }
 
   /** Waits for a random time after the boundary, but only while the session has one view, which is confirmed. */
@@ -181,6 +196,7 @@ export class Attester {
         this.confirmer.isReported,
         isDeferrable,
         isProtected,
+        this.confirmer.hasReport,
       );
       const group = isMatched && log === network.log.id && selectGroup(network.configuration, client);
       if (group) probes.set(group, delivery);

@@ -137,6 +137,14 @@ export class Confirmer {
   readonly isReported = (storeKey: string): boolean =>
     this.#views.some(({ receipts }) => receipts.some((receipt) => receipt.storeKey === storeKey && receipt.isDelivered));
 
+  /** Reports whether a report of this client has delivered that receipt, or is delivering it. */
+  readonly hasReport = (storeKey: string): boolean =>
+    this.#views.some((view) =>
+      view.receipts.some(
+        (receipt) => receipt.storeKey === storeKey && (receipt.isDelivered || view.step !== "ended" || hasOpenReport(view)),
+      ),
+    );
+
   /** Reports whether `head` is among the latest that this client has seen confirmed. */
   isConfirmed({ size, root }: TreeHead): boolean {
     return this.#confirmedSizes.get(root) === size;

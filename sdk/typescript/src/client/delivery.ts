@@ -79,6 +79,8 @@ export class Delivery {
     private readonly isDeferrable = false,
     /** No unconfirmed result has reached the application, and this is one of the attestation's first deliveries. */
     private readonly isProtected = false,
+    /** Reports whether a report has delivered or is delivering the receipt with a key of the store. */
+    private readonly hasReport: (storeKey: string) => boolean = () => true,
   ) {
     this.#attestation = sealed.attestation;
   }
@@ -133,6 +135,12 @@ export class Delivery {
     const { network } = this.context;
     const { ledger } = network.genesis;
     const askMembers = (scope: Scope) => retryIfReconfigured(() => this.#collectFromConfigurations(scope));
+    let needsDirect = false;
+    // A blocked store must not delay the delivery.
+    if (!this.#collection && !this.isDeferrable)
+      runDetached(
+        listReceiptKeys(this.context.state.store, this.sealed.receipts).then((keys) => (needsDirect = !keys.every(this.hasReport))),
+      );
     return (this.#collection ??=
       this.#attestation.log !== network.log.id
         ? askMembers(this.scope)
@@ -142,6 +150,7 @@ export class Delivery {
             providerTimeoutMs: Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4),
             directTimeoutMs: QUORUM_TIMEOUT_MS,
             isDeferrable: this.isDeferrable,
+            needsDirect: () => needsDirect,
             onBusyRelay: () => (this.#hasBusyRelay = true),
             onOverload: () => (this.#hasOverload = true),
             parse: (response, scope) => this.#parseRelayed(response, scope),

@@ -28,7 +28,9 @@ export interface RelayedCall<T> {
   directTimeoutMs: number;
   /** No verdict waits for the request. */
   isDeferrable?: boolean;
-  /** Is called when a relay is overloaded or lacks a quorum, which all sessions then experience. */
+  /** The request has receipts, which no relay takes, and no report carries them. */
+  needsDirect?: () => boolean;
+  /** Is called when the provider's relay is overloaded or lacks a quorum, which all sessions then experience. */
   onBusyRelay?: () => void;
   /** Is called if the request fails without the direct step while the members are overloaded. */
   onOverload?: () => void;
@@ -44,8 +46,9 @@ export interface RelayedCall<T> {
  *
  * The direct step needs a member that has answered or failed. A silent one may have the client's dial in its queue, which further dials
  * would lengthen, so the next member's relay follows it. f + 1 include an honest one, and no quorum is left without them.
+ * Only receipts that no report carries take the direct step even then, because any f + 1 members can keep them.
  * While the members are overloaded, one that is busy or unreachable counts as silent, and a deferrable request goes to none unless the provider has failed for good.
- * Once a relay is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
+ * Once the provider is busy, a deferrable request passes over such members at once, and ends with the last: its session must not stay for the outage.
  */
 export function runRelayedCall<T>(network: Network, parent: Scope, call: RelayedCall<T>): Promise<T> {
   const { nodes, genesis } = network;
@@ -58,7 +61,7 @@ export function runRelayedCall<T>(network: Network, parent: Scope, call: Relayed
     call.isDeferrable ? Math.min(sentAt + (2 + jitter) * providerTimeoutMs, (1 + jitter) * BUSY_PROVIDER_STEPS * stepMs, timeoutMs / 3) : 0;
   // The first member is asked at memberAt, or at dialAt if that needs a dial. The direct step may start at turnsEndAt.
   let [memberAt, dialAt, turnsEndAt] = [Math.min(providerTimeoutMs, timeoutMs / 3), getDialTime(0), timeoutMs / 2];
-  let [hasMemberAnswer, hasBusyRelay] = [false as boolean, false];
+  let [hasMemberAnswer, hasBusyProvider] = [false as boolean, false];
   const passedMembers = new Set<Endpoint>();
   const isOverloaded = () => network.memberMonitor.load === "overloaded";
   let wake: ((value?: unknown) => void) | undefined;
@@ -74,15 +77,15 @@ export function runRelayedCall<T>(network: Network, parent: Scope, call: Relayed
         const isBusy = isRelayBusy(error);
         const isInvalid = !isBusy && (hasResponse || getHttpStatus(error) > 0);
         const retryDelayMs = (1 + jitter) * stepMs * (isOverloaded() ? OVERLOAD_RETRY_STEPS : retrySteps);
-        hasBusyRelay ||= isBusy;
+        hasBusyProvider ||= isBusy && !member;
         if (!member) [memberAt, dialAt] = [0, isBusy ? getDialTime(getElapsedMs() + retryDelayMs) : 0];
         else if (isInvalid || !isOverloaded()) {
-          if (!isInvalid && call.isDeferrable && hasBusyRelay && !hasMemberAnswer) passedMembers.add(member);
+          if (!isInvalid && call.isDeferrable && hasBusyProvider && !hasMemberAnswer) passedMembers.add(member);
           else [hasMemberAnswer, turnsEndAt] = [true, isBusy ? turnsEndAt : 0];
         }
         wake?.();
         if (!isBusy) throw error;
-        call.onBusyRelay?.();
+        if (!member) call.onBusyRelay?.();
         await scope.sleep(retryDelayMs);
       }
     }
@@ -107,6 +110,7 @@ export function runRelayedCall<T>(network: Network, parent: Scope, call: Relayed
       const silenceEndsAt = remainingCount
         ? now + (turnsEndAt - now) / remainingCount
         : Math.max(now, turnsEndAt) + Math.min(call.directTimeoutMs, timeoutMs / 3);
+      if (remainingCount === 0 && call.needsDirect?.()) hasMemberAnswer = true;
       await waitUntil(() => (hasMemberAnswer ? turnsEndAt : passedMembers.has(member) ? (remainingCount ? dialAt : 0) : silenceEndsAt));
       if (hasMemberAnswer) return call.askMembers(scope);
     }

@@ -166,10 +166,16 @@ async function waitForBoundary(context: Context, startedAt: number, schedule: Sc
 
 /**
  * Counts an attestation for the start of `epoch` toward the rate and returns 0, or returns the time until the schedule looks again.
- * A client may be one attestation ahead of one per epoch, but only at a known boundary.
+ * A client may be one attestation ahead of one per epoch, but only at a known boundary or with `mayBeAhead`.
  */
-export function admitAttestation(schedule: ScheduleState, epoch: number | undefined, now: number, epochMs: number): number {
-  const earliestAt = schedule.nextAttestationAt - (epoch === undefined ? 0 : epochMs);
+export function admitAttestation(
+  schedule: ScheduleState,
+  epoch: number | undefined,
+  now: number,
+  epochMs: number,
+  mayBeAhead = epoch !== undefined,
+): number {
+  const earliestAt = schedule.nextAttestationAt - (mayBeAhead ? epochMs : 0);
   if (now < earliestAt) return Math.min(earliestAt - now, epochMs * FALLBACK_FRACTION);
   schedule.attestedEpoch = epoch;
   schedule.nextAttestationAt = Math.max(schedule.nextAttestationAt, now) + epochMs;
@@ -180,8 +186,14 @@ export function admitAttestation(schedule: ScheduleState, epoch: number | undefi
  * Returns when the session that starts with this call is due to attest, and updates `schedule`. The audit covers confirmed views
  * without an attestation, so that is after one epoch. Once a view stays unconfirmed, it is at the next boundary.
  * `findUnconfirmedTime` returns a lower bound of the time of the first unconfirmed view, or Infinity.
+ * `findUnreachableTime` does so for one that reaches no honest member. The ledger is its only way to the audit, so that needs no boundary.
  */
-export async function waitUntilDue(context: Context, schedule: ScheduleState, findUnconfirmedTime: () => number): Promise<void> {
+export async function waitUntilDue(
+  context: Context,
+  schedule: ScheduleState,
+  findUnconfirmedTime: () => number,
+  findUnreachableTime = () => Infinity,
+): Promise<void> {
   const { epochMs } = context.network;
   const startedAt = performance.now();
   for (let now = startedAt, unconfirmedAt = Infinity, dueAt = now + epochMs; ;) {
@@ -189,6 +201,8 @@ export async function waitUntilDue(context: Context, schedule: ScheduleState, fi
     now = performance.now();
     unconfirmedAt = Math.max(startedAt, findUnconfirmedTime());
     if (now >= unconfirmedAt + epochMs * QUERY_FRACTION) return waitForAdmittedBoundary(context, unconfirmedAt, schedule);
+    const isUnreachable = now >= Math.max(startedAt, findUnreachableTime()) + epochMs * FALLBACK_FRACTION;
+    if (isUnreachable && admitAttestation(schedule, undefined, now, epochMs, true) === 0) return;
     if (now < dueAt) continue;
     const delayMs = admitAttestation(schedule, undefined, now, epochMs);
     if (delayMs === 0) return;
