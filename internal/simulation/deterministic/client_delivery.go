@@ -46,7 +46,7 @@ func (c *client) deliver(started *session.Delivery, onFinish func()) {
 	d.startedAt, d.schedule = w.getNow(), d.NewRelaySchedule(session.RelayConfig{
 		Ledger: &w.genesis.Ledger, Group: c.status.GetCosigners().Group, Jitter: w.random.Float64(), Timeout: session.Never,
 		ProviderTimeout: relayTimeoutMillis * time.Millisecond, DirectTimeout: quorumTimeoutMillis * time.Millisecond,
-		IsMemberConnected: func() bool { return c.statusChecks.hasAskedAggregator }, AreMembersOverloaded: func() bool { return false },
+		IsMemberConnected: func() bool { return c.statusChecks.hasAskedAggregator }, AreMembersOverloaded: w.areMembersOverloaded,
 	})
 	d.advanceSchedule()
 }
@@ -106,7 +106,9 @@ func (d *delivery) receiveAcknowledgments(acknowledgments []session.Acknowledgme
 func (d *delivery) finishCollection() {
 	c := d.client
 	if d.schedule != nil {
-		d.ReceiveRelaySchedule(d.schedule)
+		if d.ReceiveRelaySchedule(d.schedule); d.schedule.HasOverload && d.SkipsLedger() {
+			c.world.countEvent("post postponed by an overload")
+		}
 		d.schedule = nil
 	}
 	for _, deferred := range d.Deferred {

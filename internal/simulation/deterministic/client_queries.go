@@ -83,6 +83,8 @@ func (c *client) canReach(memberIndex int) bool {
 	switch w := c.world; {
 	case w.isProviderPartitioned():
 		return false
+	case w.areMembersOverloaded() && w.drawChance(w.plan.overloadLossRate):
+		return false
 	case c.branch != nil && w.plan.withholdsFromWitnesses:
 		return memberIndex < aggregatorQuorum
 	case c.branch != nil && w.plan.isolatesVictim && !c.hasFinishedDelivery:

@@ -52,6 +52,9 @@ func (c *client) sendReport(request *session.ReportRequest) {
 	}
 	w.scheduleOn(c.process, reportTimeoutMillis, func() { finish(session.ReportResult{}) })
 	if w.plan.losesReports || !c.canReach(request.Member) {
+		if w.areMembersOverloaded() {
+			c.failDial(request, finish)
+		}
 		return
 	}
 	target, sent := w.findMember(request.Cosigners.Group[request.Member].PublicKey), reportCall{request.Message, request.Cosigners, c.canReach}

@@ -28,7 +28,7 @@ func newStatusDriver(c *client) *statusDriver {
 		Ledger: &w.genesis.Ledger, GenerateHash: w.drawHash, GetRoundTrip: func() time.Duration { return stepMillis * time.Millisecond },
 		GetMemberCount:    func() int { return groupSize - aggregatorQuorum + 1 },
 		IsMemberConnected: func() bool { return d.hasAskedAggregator },
-		GetMemberLoad:     func() status.MemberLoad { return status.MembersNormal }, // The simulated network has no handshakes.
+		GetMemberLoad:     w.getMemberLoad,
 	}
 	return d
 }

@@ -21,6 +21,7 @@
 //     under floods of deletions, outages, partitions and full disks.
 //   - reports: The provider cheats one client whose session stays open, and which reports to the faulty aggregator first.
 //   - notices: The provider attacks each rule of the violation notices, against one scripted client. Only -workload selects it.
+//   - overload: The members leave most or all of their clients' requests unanswered, and the provider withholds. Only -workload selects it.
 //   - retirement: An honest provider with signs_unconfirmed runs, stops or restarts while its log is retired and frozen. Or a split log
 //     is retired after a disk loss. Only -workload selects it.
 package deterministic

@@ -56,6 +56,8 @@ type plan struct {
 	cheatsOpenSessions bool
 	// losesReports leaves the attestation as the only way of a view to the aggregators.
 	losesReports bool
+	// overloadLossRate is the share of the requests to members that an overload leaves unanswered, or 0.
+	overloadLossRate float64
 	// isolatesVictim lets a victim reach only the faulty aggregator and one other at first, and makes the faulty one collude.
 	isolatesVictim bool
 	// withholdsFromWitnesses withholds the log from exactly the two correct aggregators that a victim can reach.
@@ -146,6 +148,8 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.drawForcingPlan(seed, random)
 	case WorkloadReports:
 		p.drawReportPlan(random)
+	case WorkloadOverload:
+		p.addOverload(random)
 	case WorkloadSlowSource:
 		p.drawTactics(random)
 		p.addSlowSource()

@@ -40,6 +40,8 @@ const (
 	WorkloadArchive Workload = "archive"
 	// WorkloadNotices has the schedules for the rules of violation notices.
 	WorkloadNotices Workload = "notices"
+	// WorkloadOverload has members that accept their clients' connections and serve few of them, beside the usual faults and cheats.
+	WorkloadOverload Workload = "overload"
 	// WorkloadRetirement has the schedules for faults around a retirement.
 	WorkloadRetirement Workload = "retirement"
 )
