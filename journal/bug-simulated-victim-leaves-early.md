@@ -11,3 +11,9 @@
 **Rejected.** The direct step could follow silent members whenever an attestation has receipts. In a withholding every session has some, and members with a long handshake queue are silent, so each session would dial all of them. Reports already ask every member in turn.
 
 **Limit.** A restored session has no reports. If its first f + 1 members are silent, its view goes to the ledger, and its receipts wait for one of them or for the next session.
+
+## Refused receipts without a quorum
+
+Seeds 3005200 and 3006930 failed in the same way. The provider held back the write that the victim had missed, and spent the budget for receipts on decoys. The victim reached one honest member, which refused its receipts for 3 s. Its `Close` failed with the attestation and the receipts in its store, and the simulator let it leave because a relay had passed on its view. Every verdict was `unverified`.
+
+The simulator already gave a victim with refused receipts another session, but only if its attestation was covered. It now does so in both cases, and the victim must then convict. [No budget can tell its receipts from decoys](aggregator-bounds.md).

@@ -29,3 +29,5 @@ The cost: if over f members restart after a conviction for a split, a key with w
 So the guarantees assume that at most f members are faulty or have lost a confirmed write at one time.
 
 The simulator's schedule "old disks on a side branch before a retirement" catches the mutant `restored_member_is_certain`.
+
+Seed 3005282, one of about 20,000, reaches the cost above by chance: the provider splits the members, all restart, and the faulty one is silent. The simulated owner has no `--without-aggregators`, so that seed fails its check of progress.

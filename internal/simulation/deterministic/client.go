@@ -300,7 +300,7 @@ func (c *client) finishClose(sealErr error) {
 	case sealErr == nil && len(c.loadStore().Attestations) == 0:
 		c.isOffline = c.writer == nil || c.writer.isFinished()
 		c.checkClose()
-	case c.hasFailedUpload && len(c.loadStore().CoveredHashes) > 0:
+	case c.hasFailedUpload && (len(c.loadStore().CoveredHashes) > 0 || c.hasConvictingReceipts()):
 		// G2 promises no conviction to a victim that leaves while the budget refuses its receipts. checkRefusedReceipts limits such refusals.
 		if c.hasConvictingReceipts() {
 			w.countEvent("victim's session for refused receipts")

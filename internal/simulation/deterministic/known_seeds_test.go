@@ -17,6 +17,7 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"epoch has no verdict":                 9119489,
 		"successor of an empty log":            13002151,
 		"full disk looks like another branch":  3001634,
+		"victim leaves with refused receipts":  3005200,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
