@@ -126,6 +126,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - [The rest of a session's cost](response-batch.md)
 - [What a client may add to an overload](retry-budget.md)
 - [One budget for the dials to the provider](provider-dial-budget.md)
+- [Recovery from an outage of every node, and from a pause](outage-recovery.md)
+- Bug: [A provider could postpone the fallback](bug-provider-postpones-the-fallback.md)
+- Bug: [A relayed call waited behind another client's held call](bug-relayed-call-behind-a-held-call.md)
 - [Faults and ten times the load on separate machines](separate-machines.md)
 - [The server's cores](server-cores.md)
 - [Server CPU per operation](server-cpu.md)

@@ -10,3 +10,5 @@ client then asked the validators. Servers that [sign last](signing-last.md) refu
 **Wrong guess.** The test passed when run alone, so its timing looked at fault. The successor's log showed that it had served since the second in which it started.
 
 **Test.** `TestRefusedCallReachesASuccessorThatAppearsLater`.
+
+**Later.** That test failed now and then under load. The second check started 9 s into the call's 10 s, and the test took 9.0 to 9.3 s in 120 runs. The Go SDK now uses the tracker's burst for a check after 5.25 s, and the test allows 8.9 s.

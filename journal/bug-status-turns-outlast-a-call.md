@@ -8,4 +8,4 @@ With every aggregator silent and the provider forging its status, a read on a re
 
 **Test.** `TestFirstCallOnARetiredLogSeesTheRetirement/no_answer`.
 
-In the same CI run, beside other tests on the machine, `TestStalledRelayAndMemberPreventNoAttestation` and `TestSpentReceiptBudgetDelaysNoConviction` failed once each. Neither failed in four further runs. That is not traced; the second took 7.7 s instead of 0.3 for its read, which suggests one of the new backoffs.
+In the same CI run, beside other tests on the machine, `TestStalledRelayAndMemberPreventNoAttestation` and `TestSpentReceiptBudgetDelaysNoConviction` failed once each. Neither failed in four further runs. That is not traced; the second took 7.7 s instead of 0.3 for its read, which suggests one of the new backoffs. A later trace on starved cores found no backoff: each report took over 2 s at a flooded member, and the convicting receipt needed five or six in succession.
