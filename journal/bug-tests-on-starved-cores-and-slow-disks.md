@@ -44,6 +44,9 @@ Copies shared one or two busy cores, or a script stopped the test's process for 
 | `TestConcurrentPutsGetDistinctVersions`, 18 of 30 when its process ran 6% of the time, and 0 of 30 with six copies on a core | 120 puts of one key took over 10 s | None |
 | `TestHistoryThatNoReplicaHasBlocksNothing`, 1 of 3 | A wiped replica did not serve within 30 s, during stalls of the process. Its reason was not recorded | The harness now logs that status |
 | `TestUnlinkedSnapshotNeedsASecondReplica`, `TestFailedFetchOfAValueStartsNoSnapshot` | Not reproduced in 3 runs each | None |
+| `TestLargeConditionalAndMultiKeyReads` | See the previous table | It repeats a late round's refusal, as the other tests do |
 | `TestClientCommands`, 1 of 2 under the race detector | The first deletion of a key that never existed got version 2. Probably the lookup of an earlier `delete` took over 2 s, after which that command writes a tombstone by design | None |
+
+Afterwards `go test ./...` passed in 8 minutes on two cores that other work shared, and all tests of `internal/server` passed with a stop of up to 800 ms every few seconds. Each ran once.
 
 **Cost.** None.

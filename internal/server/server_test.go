@@ -79,24 +79,26 @@ func TestLargeConditionalAndMultiKeyReads(t *testing.T) {
 	client.requireWrite(followers[0], c.makeOwnerWrite("small", 1, large[:10]))
 	client.requireValue(followers[1], "large", large)
 
-	results, err := client.read(leader, protocol.KeyQuery{Key: "large", KnownVersion: 1}, protocol.KeyQuery{Key: "medium", KnownVersion: 2},
+	results := client.requireRead(leader, protocol.KeyQuery{Key: "large", KnownVersion: 1}, protocol.KeyQuery{Key: "medium", KnownVersion: 2},
 		protocol.KeyQuery{Key: "absent"}, protocol.KeyQuery{Key: "small"}, protocol.KeyQuery{Key: "small", KnownVersion: 1})
-	testutil.RequireNoError(t, err)
 	for index, expected := range []int{0, 100_000, 0, 10, 0} {
 		if len(results[index].Value) != expected {
 			t.Errorf("result %d has %d value bytes; expected %d", index, len(results[index].Value), expected)
 		}
 	}
-	_, err = client.read(leader, protocol.KeyQuery{Key: "large"}, protocol.KeyQuery{Key: "small"})
-	requireCode(t, err, protocol.CodeTooLarge)
-	_, err = client.read(leader)
-	requireCode(t, err, protocol.CodeInvalid)
-	_, err = leader.client.Call(t.Context(), protocol.RouteWrite, []byte("malformed"))
-	requireCode(t, err, protocol.CodeInvalid)
+	requireReadRefusal := func(expected protocol.ErrorCode, queries ...protocol.KeyQuery) {
+		t.Helper()
+		requireCode(t, getErrorWithoutTimeout(c, func() error { _, err := client.read(leader, queries...); return err }), expected)
+	}
+	requireReadRefusal(protocol.CodeTooLarge, protocol.KeyQuery{Key: "large"}, protocol.KeyQuery{Key: "small"})
+	requireReadRefusal(protocol.CodeInvalid)
+	requireCode(t, getErrorWithoutTimeout(c, func() error {
+		_, err := leader.client.Call(t.Context(), protocol.RouteWrite, []byte("malformed"))
+		return err
+	}), protocol.CodeInvalid)
 
 	client.views.Checkpoints[0].Size += 1000
-	_, err = client.read(leader, protocol.KeyQuery{Key: "small"})
-	requireCode(t, err, protocol.CodeUnavailable)
+	requireReadRefusal(protocol.CodeUnavailable, protocol.KeyQuery{Key: "small"})
 }
 
 func TestFollowerReplaysLogDuringAppends(t *testing.T) {

@@ -89,18 +89,23 @@ func isStarvedCosigning(err error) bool {
 		(strings.Contains(err.Error(), "aggregators do not cosign") || strings.Contains(err.Error(), "this route is overloaded"))
 }
 
-// retryTimeouts repeats request while it fails because of the machine's speed. Any other error fails the test.
-func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (result Result) {
+// getErrorWithoutTimeout repeats request while it fails because of the machine's speed.
+func getErrorWithoutTimeout(c *testCluster, request func() error) (err error) {
 	c.Helper()
-	var err error
 	waitUntil(c, "a request ends without a timeout", func() bool {
 		if err != nil {
 			c.Logf("retrying after error: %v", err)
 		}
-		result, err = request()
+		err = request()
 		return !isSpeedRefusal(err) && !isStarvedCosigning(err)
 	})
-	testutil.RequireNoError(c, err)
+	return err
+}
+
+// retryTimeouts is getErrorWithoutTimeout for a request that must succeed.
+func retryTimeouts[Result any](c *testCluster, request func() (Result, error)) (result Result) {
+	c.Helper()
+	testutil.RequireNoError(c, getErrorWithoutTimeout(c, func() (err error) { result, err = request(); return err }))
 	return result
 }
 
