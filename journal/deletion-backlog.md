@@ -22,4 +22,4 @@
 A call of `Core.Cosign` takes 1.4 µs without deletions and 13 µs with 2,868, on the tests' log in memory.
 A member of the fourth release cannot decode a complete summary with a backlog, so it cannot recover from an upgraded peer that has one.
 
-**Tests.** `forced_backlog_test.go`, and `TestDeletionModel` with `TestMemberMutantsAreCaught`. The deterministic simulator has one key and no publishers, so that model drives the members' cores instead.
+**Tests.** `forced_backlog_test.go`, and `TestDeletionModel` with `TestMemberMutantsAreCaught`. The deterministic simulator has one key and one publisher, so that model drives the members' cores instead.

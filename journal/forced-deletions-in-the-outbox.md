@@ -85,7 +85,7 @@ It found these bugs in the first version:
 
 The model's checks were relaxed for these states, each of which is true: `superseded` after another client's write, a later deletion, a rotation or the pruning of a chained version; `failed` for an unregistered signer; `withdrawn` for a write before a copy; and a later write that follows a running deletion over another client's write.
 
-`TestForcedCopyMutantsAreCaught` removes 25 parts of the rules in turn. The scenarios in `forced_test.go` catch all 25, and 2,000 seeds of the model alone catch 18. The deterministic simulator forces its deletions with this core against the real members and servers, but with one call that never ends. Restarts and migrations of the client are only in the model and the scenarios.
+`TestForcedCopyMutantsAreCaught` removes 25 parts of the rules in turn. The scenarios in `forced_test.go` catch all 25, and 2,000 seeds of the model alone catch 18. [The deterministic simulator](simulated-deletions.md) runs this core against the real members and servers.
 
 The final core passes 56,000 further seeds with forcing, and the model without forcing passes 100,000.
 

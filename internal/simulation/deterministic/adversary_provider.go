@@ -95,7 +95,7 @@ func (d *adversary) getDistantReceipts() []protocol.Observation {
 // getConflictingReceipts returns receipts that convict without naming recordKey.
 func (d *adversary) getConflictingReceipts() []protocol.Observation {
 	if d.conflicting == nil {
-		d.conflicting = d.readPaddingKeys(d.world.addBranch(newBranch(d.world.identity)))
+		d.conflicting = d.readPaddingKeys(d.world.addBranch(newBranch(d.world)))
 	}
 	return d.conflicting
 }

@@ -167,7 +167,7 @@ func (c *client) read(policy session.Policy, servesWrite bool, finish func(*prot
 		return
 	}
 	started := c.addOperation(call)
-	request := &serverRequest{read: new(call.NewReadRequest(w.drawHash(), []protocol.KeyQuery{{Key: recordKey}})), requestsConfirmation: call.RequestsConfirmation}
+	request := &serverRequest{read: new(call.NewReadRequest(w.drawHash(), []protocol.KeyQuery{{Key: w.plan.getKey()}})), requestsConfirmation: call.RequestsConfirmation}
 	c.sendRequest(request, func(receipt wire.Message, err error) {
 		if err != nil {
 			finish(nil, nil)
@@ -199,7 +199,7 @@ func (c *client) receiveResponse(o *operation, useResponse func()) (err error) {
 	c.update(func() {
 		if err = c.core.ReceiveResponse(w.getNow(), o.call); err == nil {
 			isFinished = o.call.IsFinished
-			c.core.LogOperation(w.getNow(), &protocol.Operation{IsWrite: !o.isRead, Key: recordKey, Version: o.version, Head: o.view.TreeHead})
+			c.core.LogOperation(w.getNow(), &protocol.Operation{IsWrite: !o.isRead, Key: w.plan.getKey(), Version: o.version, Head: o.view.TreeHead})
 			c.recordResponse(o)
 			useResponse()
 		}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/internal/client/session"
@@ -15,7 +16,7 @@ import (
 // writerPollMillis is the interval at which a writer that waits asks for its next step.
 const writerPollMillis = 100
 
-// writer runs the production outbox core for one client, with the owner's key.
+// writer runs the production outbox core for one client, with the owner's key unless the plan has a publisher.
 type writer struct {
 	client *client
 	core   *outbox.Outbox
@@ -26,10 +27,30 @@ type writer struct {
 	copiedRecords, copiedValues map[uint64][]byte
 	isOnCopy                    bool
 	lastCallID                  outbox.CallID
+	// log is that of the core and the store, and copiedLog that of the copy.
+	log, copiedLog *protocol.Log
+	signingKey     *protocol.PrivateKey
+	// uncommitted are the effects whose changes the store lacks.
+	uncommitted []outbox.Effects
+	// origin is the world of the first log, whose faults the writer follows. now is the core's latest time.
+	origin *world
+	now    time.Duration
+	// calls are those that the core is running.
+	calls map[outbox.CallID]*writerCall
+	forcingDriver
 }
 
-// mutation is one call of Put, for the checks.
+// writerCall is one call of the core.
+type writerCall struct {
+	deadlineMillis uint64
+	finish         func()
+	// interruption is nil, or the event that ends the running request without its response.
+	interruption outbox.Event
+}
+
+// mutation is one call of Put or Delete, for the checks.
 type mutation struct {
+	outbox.Mutation
 	writer                 *writer
 	startMillis, endMillis uint64
 	// isRefused says that the caller or an event was told that the write never applies.
@@ -43,30 +64,38 @@ type mutation struct {
 }
 
 func newWriter(c *client) *writer {
-	return &writer{client: c, records: map[uint64][]byte{}, values: map[uint64][]byte{}}
+	return &writer{client: c, records: map[uint64][]byte{}, values: map[uint64][]byte{}, log: c.world.identity, origin: c.world, signingKey: ownerKey}
 }
 
 func (r *writer) start() {
-	w := r.client.world
-	config := outbox.Config{Limits: w.plan.outboxLimits, Log: outbox.NewLog(w.identity), HasStore: true}
-	config.SetSigningKey(w.identity, ownerKey)
-	r.core = outbox.New(config)
-	if r.copiedRecords != nil && r.drawFault(0.3) {
-		w.countEvent("outbox on a copied store")
-		r.records, r.values, r.copiedRecords, r.isOnCopy = r.copiedRecords, r.copiedValues, nil, true
+	if r.isMoving {
+		r.resumeInSuccessor()
+		return
 	}
+	w, forcesDeletions := r.client.world, r.client.world.plan.forcing == forcingWriters
+	if r.copiedRecords != nil && (!forcesDeletions || r.origin.plan.restoresStores) && r.drawFault(0.3) {
+		w.countEvent("outbox on a copied store")
+		r.records, r.values, r.log, r.copiedRecords, r.isOnCopy = r.copiedRecords, r.copiedValues, r.copiedLog, nil, true
+	}
+	if forcesDeletions {
+		r.startDeletingSession()
+	}
+	config := outbox.Config{Limits: w.plan.outboxLimits, Log: outbox.NewLog(r.log), HasStore: true, ForcesDeletions: forcesDeletions}
+	config.SetSigningKey(w.identity, r.signingKey)
+	r.core, r.calls, r.uncommitted = outbox.New(config), map[outbox.CallID]*writerCall{}, nil
 	var load outbox.Load
 	for _, sequence := range slices.Sorted(maps.Keys(r.records)) {
 		load.Records = append(load.Records, *decodeMessage[outbox.Record](r.records[sequence]))
 	}
 	r.handle(load)
+	r.followLog()
 	r.applyProgress()
 	r.resend()
 	r.cancelAtRandom()
 }
 
 func (r *writer) drawFault(probability float64) bool {
-	return !r.client.world.faults.hasEnded && r.client.world.drawChance(probability)
+	return !r.origin.faults.hasEnded && r.origin.plan.deletionSchedule == nil && r.client.world.drawChance(probability)
 }
 
 // findMutation returns the mutation of write. A replacement has the value of another, so it is found by its operation ID.
@@ -96,7 +125,35 @@ func (r *writer) cancelAtRandom() {
 
 // handle passes event to the core, and commits its changes.
 func (r *writer) handle(event outbox.Event) outbox.Effects {
-	effects := r.core.Handle(r.client.world.getNow(), event)
+	effects := r.handleWithoutCommit(event)
+	r.commit()
+	return effects
+}
+
+func (r *writer) handleWithoutCommit(event outbox.Event) outbox.Effects {
+	r.now = max(r.now, r.client.world.getNow()) // The clock of a successor lags by up to one step.
+	effects := r.core.Handle(r.now, event)
+	if r.uncommitted = append(r.uncommitted, effects); effects.WakesForcing {
+		r.scheduleForcing(r.now)
+	}
+	return effects
+}
+
+func (r *writer) commit() {
+	uncommitted, hasChanges := r.uncommitted, false
+	r.uncommitted = nil
+	for index := range uncommitted {
+		r.storeChanges(&uncommitted[index])
+		hasChanges = hasChanges || len(uncommitted[index].Stored)+len(uncommitted[index].Removed) > 0
+	}
+	if hasChanges {
+		if r.handle(outbox.Committed{ChangeCount: r.core.CountChanges()}); r.drawFault(0.1) {
+			r.copiedRecords, r.copiedValues, r.copiedLog = maps.Clone(r.records), maps.Clone(r.values), r.log
+		}
+	}
+}
+
+func (r *writer) storeChanges(effects *outbox.Effects) {
 	for _, value := range effects.Values {
 		r.values[value.Sequence] = value.Bytes
 	}
@@ -110,12 +167,6 @@ func (r *writer) handle(event outbox.Event) outbox.Effects {
 	for index := range effects.Reports {
 		r.checkEvent(&effects.Reports[index])
 	}
-	if len(effects.Stored)+len(effects.Removed) > 0 {
-		if r.handle(outbox.Committed{ChangeCount: r.core.CountChanges()}); r.drawFault(0.1) {
-			r.copiedRecords, r.copiedValues = maps.Clone(r.records), maps.Clone(r.values)
-		}
-	}
-	return effects
 }
 
 func (r *writer) applyProgress() {
@@ -124,7 +175,7 @@ func (r *writer) applyProgress() {
 	event := outbox.Progress{SavedSize: progress.Saved.Size, ConsistentSize: progress.ConsistentSize}
 	for write := range r.core.ListWrites() {
 		switch receipt := write.Receipt; {
-		case write.State != outbox.Receipted || receipt.Index >= progress.Saved.Size:
+		case write.State != outbox.Receipted || receipt.Log != w.identity.ID || receipt.Index >= progress.Saved.Size:
 		case w.findBranch(progress.Saved).entries[receipt.Index].LeafHash() == receipt.LeafHash:
 			event.SavedReceipts = append(event.SavedReceipts, receipt)
 		default:
@@ -137,6 +188,9 @@ func (r *writer) applyProgress() {
 // isFinished reports whether the client needs no further session. Only an honest provider must take every write in the end.
 func (r *writer) isFinished() bool {
 	w := r.client.world
+	if w.plan.forcing == forcingWriters && (!r.origin.faults.hasEnded || w.plan.retirementSlot > 0) {
+		return false
+	}
 	for write := range r.core.ListWrites() {
 		if write.State == outbox.Pending {
 			return !w.plan.isProviderHonest() || w.plan.retirementSlot > 0
@@ -148,15 +202,18 @@ func (r *writer) isFinished() bool {
 func (r *writer) put() {
 	c, w := r.client, r.client.world
 	value := w.drawHash()
-	put, valueHash := &mutation{writer: r, startMillis: w.nowMillis}, protocol.HashBytes(value[:])
-	r.mutations, w.mutations[valueHash] = append(r.mutations, put), put
+	valueHash, timeoutsMillis := protocol.HashBytes(value[:]), []uint64{300, 1000, 5000}
+	put := &mutation{writer: r, startMillis: w.nowMillis, Mutation: outbox.Mutation{OperationID: protocol.OperationID(value[:]), Key: w.plan.getKey(), Value: value[:], ValueHash: valueHash}}
+	if r.mutations, w.mutations[valueHash] = append(r.mutations, put), put; w.plan.forcing == forcingWriters {
+		timeoutsMillis = r.drawDeletion(put)
+	}
 	r.lastCallID++
 	call := r.lastCallID
-	r.handle(outbox.Submit{Call: call, Mutations: []outbox.Mutation{{OperationID: protocol.OperationID(value[:]), Key: recordKey, Value: value[:], ValueHash: valueHash}}})
-	r.driveCall(call, w.nowMillis+drawElement[uint64](w.random, 300, 1000, 5000), func() {
+	r.handle(outbox.Submit{Call: call, Mutations: []outbox.Mutation{put.Mutation}})
+	r.driveCall(call, w.nowMillis+drawElement(w.random, timeoutsMillis...), func() {
 		result := r.handle(outbox.Collect{Call: call}).Results[0]
-		put.endMillis, put.isRefused = w.nowMillis, result.State == "" || result.State == outbox.Failed
-		w.tracef("%s: the call for %.6s ends in state %q: %v", c.name, valueHash, result.State, result.Err)
+		put.endMillis, put.isRefused = r.client.world.nowMillis, result.State == "" || result.State == outbox.Failed
+		r.client.world.tracef("%s: the call for %.3x ends in state %q: %v", c.name, put.OperationID, result.State, result.Err)
 		w.countEvent("write left in state " + string(result.State))
 		r.cancelAtRandom()
 		c.finishOperation()
@@ -173,8 +230,8 @@ func (r *writer) resend() {
 
 // driveCall performs the requests of call, and runs finish once it is done.
 func (r *writer) driveCall(call outbox.CallID, deadlineMillis uint64, finish func()) {
-	w := r.client.world
-	if w.nowMillis >= deadlineMillis {
+	w, running := r.client.world, &writerCall{deadlineMillis: deadlineMillis, finish: finish}
+	if r.calls[call] = running; w.nowMillis >= deadlineMillis {
 		r.handle(outbox.Detach{Call: call, Cause: errRequestTimeout})
 	}
 	continueAfter := func(delayMillis uint64) {
@@ -183,17 +240,25 @@ func (r *writer) driveCall(call outbox.CallID, deadlineMillis uint64, finish fun
 		}
 	}
 	finishRequest := func(event outbox.Event) {
+		running.interruption = nil
 		if r.handle(event); call == outbox.Background {
 			continueAfter(10)
 		} else {
 			r.driveCall(call, deadlineMillis, finish)
 		}
 	}
-	switch polled := r.handle(outbox.Poll{Call: call}); {
+	polled := r.handle(outbox.Poll{Call: call})
+	if polled.Request != nil {
+		running.interruption = outbox.RequestFailed{Call: call, Err: errRequestTimeout, IsRetryable: true}
+	}
+	switch {
 	case polled.IsDone:
+		delete(r.calls, call)
 		finish()
 	case polled.Request == nil:
 		continueAfter(writerPollMillis)
+	case w.nowMillis < r.refusedUntilMillis && !r.origin.faults.hasEnded:
+		r.refuseRequest(call, polled.Request, deadlineMillis, finishRequest)
 	case polled.Request.Kind == outbox.Send:
 		r.sendWrites(call, polled.Request, finishRequest)
 	default:
@@ -222,6 +287,9 @@ func (r *writer) readRecord(call outbox.CallID, request *outbox.Request, finish 
 		}
 		if record := result.State.Record; record != nil {
 			finished.Holders = append(r.searchHolders(request.Searches, head, record.Version), r.newHolder(record, head, head.Size-1, &response.Tick))
+		}
+		if registration := r.client.world.plan.getRegistration(head.Size); registration != nil && slices.Contains(request.Keys, registration.Key) {
+			finished.Holders = append(finished.Holders, outbox.Holder{Write: *registration})
 		}
 		finish(finished)
 	})
@@ -282,6 +350,7 @@ func (r *writer) recordAnswer(call outbox.CallID, sent *operation, response *pro
 			answer.Refusals[index] = &result.Refusal.Error
 		}
 	}
+	r.calls[call].interruption = outbox.SendFinished{Call: call, PolicyErr: errRequestTimeout}
 	r.handle(answer)
 }
 
@@ -289,7 +358,7 @@ func (r *writer) recordAnswer(call outbox.CallID, sent *operation, response *pro
 func (r *writer) checkEvent(event *outbox.Status) {
 	w := r.client.world
 	changed := w.findMutation(&event.Write)
-	w.tracef("%s: the write of %.6s is %s with version %d, queued %t", r.client.name, event.Write.ValueHash, event.State, event.Write.Version, event.IsQueued)
+	w.tracef("%s: the write of %.3x is %s with version %d, queued %t", r.client.name, event.Write.OperationID, event.State, event.Write.Version, event.IsQueued)
 	if event.State == outbox.Pending {
 		changed.isQueued = event.Write.Version > event.KnownVersion+1
 	}
@@ -300,7 +369,8 @@ func (r *writer) checkEvent(event *outbox.Status) {
 	if changed.isRefused = true; changed.version > 0 {
 		w.failf(Saved, "%s reports its write of version %d as failed", r.client.name, changed.version)
 	}
-	if !changed.mayBeWithdrawn && !r.isOnCopy && slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
+	mayLoseToOwnWrite := event.PrecedesForcedCopy || changed.IsConditional || event.Write.RegistrationVersion < w.plan.getRegistration(w.main.getSize()).GetVersion()
+	if !changed.mayBeWithdrawn && !r.isOnCopy && !mayLoseToOwnWrite && slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
 		w.failf(Saved, "%s drops its pending write of version %d, although no other client holds that version", r.client.name, event.Write.Version)
 	}
 }
@@ -309,30 +379,37 @@ func (r *writer) checkEvent(event *outbox.Status) {
 // A victim's writes are exempt, because it acts on the proofs of another branch.
 func (w *world) checkWrites() {
 	for ; w.checkedSize < cmp.Or(w.main.invalidIndex, w.main.checkpoint.Size); w.checkedSize++ {
-		write := w.main.entries[w.checkedSize].Write
-		if write == nil {
-			continue
+		if write := w.main.entries[w.checkedSize].Write; write != nil {
+			w.checkWrite(write)
 		}
-		applied, previous := w.findMutation(write), w.lastMutation
-		if !write.Predecessor.IsZero() {
-			w.countEvent("write applied with a predecessor")
-		}
-		if w.lastMutation = applied; applied.writer == nil || applied.writer.client.branch != nil {
-			continue
-		}
-		name := applied.writer.client.name
-		isOvertaking := func(other *mutation) bool { return applied.endMillis > 0 && other.startMillis > applied.endMillis }
-		switch {
-		case applied.version > 0:
-			w.failf(Saved, "one write of %s has versions %d and %d", name, applied.version, write.Version)
-		case applied.isRefused && (!applied.mayBeWithdrawn || !applied.writer.isOnCopy): // A copy lacks the cancellation of an unsent write.
-			w.failf(Saved, "a write of %s has version %d, although it was reported as failed", name, write.Version)
-		case slices.ContainsFunc(applied.writer.mutations, func(own *mutation) bool { return own.version > 0 && isOvertaking(own) }) ||
-			(previous != nil && (isOvertaking(previous) || (applied.isQueued && previous.writer != applied.writer))):
-			w.failf(Saved, "version %d, by %s, replaces a write that its call did not overlap or know", write.Version, name)
-		}
-		applied.version = write.Version
 	}
+}
+
+func (w *world) checkWrite(write *protocol.Write) {
+	applied, previous := w.findMutation(write), w.lastMutation
+	if !write.Predecessor.IsZero() {
+		w.countEvent("write applied with a predecessor")
+	}
+	if w.lastMutation = applied; applied.writer == nil || applied.writer.client.branch != nil {
+		return
+	}
+	name := applied.writer.client.name
+	switch {
+	case applied.version > 0:
+		w.failf(Saved, "one write of %s has versions %d and %d", name, applied.version, write.Version)
+	case w.plan.forcing == forcingWriters:
+		w.checkWriteBesideCopies(write, applied, previous)
+	case applied.isRefused && (!applied.mayBeWithdrawn || !applied.writer.isOnCopy): // A copy lacks the cancellation of an unsent write.
+		w.failf(Saved, "a write of %s has version %d, although it was reported as failed", name, write.Version)
+	case slices.ContainsFunc(applied.writer.mutations, func(own *mutation) bool { return own.version > 0 && applied.endsBefore(own) }) ||
+		(previous != nil && (applied.endsBefore(previous) || (applied.isQueued && previous.writer != applied.writer))):
+		w.failf(Saved, "version %d, by %s, replaces a write that its call did not overlap or know", write.Version, name)
+	}
+	applied.version = write.Version
+}
+
+func (m *mutation) endsBefore(other *mutation) bool {
+	return m.endMillis > 0 && other.startMillis > m.endMillis
 }
 
 // replayWrite sends the server an earlier write of a client that would apply now, as a delayed or duplicated request does.

@@ -31,7 +31,7 @@ type cluster struct {
 	membership replication.Membership
 	// cosignatures are those of the correct aggregators.
 	cosignatures []protocol.Cosignature
-	// deleter is nil outside WorkloadForcing.
+	// deleter is nil outside WorkloadForcing and WorkloadDeletions.
 	deleter *deleter
 	// leaders has the process that has led each term.
 	leaders map[uint64]leaderProcess

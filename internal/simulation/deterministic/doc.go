@@ -19,6 +19,8 @@
 //     Honest servers stop at their log's retirement. Only -workload selects it.
 //   - forcing: The servers censor a forced deletion, also while its holders restart, lose their disks or are replaced. Or they are honest,
 //     under floods of deletions, outages, partitions and full disks.
+//   - deletions: The owner or a publisher puts, deletes and cancels through the outbox, which forces its deletions while the provider refuses
+//     it. Clients crash and restore old stores, the publisher's key is rotated, and the log is migrated. Only -workload selects it.
 //   - reports: The provider cheats one client whose session stays open, and which reports to the faulty aggregator first.
 //   - notices: The provider attacks each rule of the violation notices, against one scripted client. Only -workload selects it.
 //   - overload: The members leave most or all of their clients' requests unanswered, and the provider withholds. Only -workload selects it.

@@ -27,6 +27,8 @@ const (
 	forcingCensorship forcingMode = "censorship"
 	// forcingLostHolders is forcingCensorship in which all members then restart, lose their disks in turn, or are replaced.
 	forcingLostHolders forcingMode = "censorship with lost holders"
+	// forcingWriters is the mode of WorkloadDeletions, whose clients force their own deletions.
+	forcingWriters forcingMode = "writers"
 
 	// The delay is stated here, not imported, so that the checks notice a change to the production value.
 	forcedDelayMillis = 5000
@@ -82,6 +84,9 @@ type deleter struct {
 	// appliedVersions has the version of each deletion below checkedSize in the main log.
 	appliedVersions map[protocol.OperationID]uint64
 	checkedSize     uint64
+	// stableVersions are those of the record and its registration since stableSinceMillis.
+	stableVersions    [2]uint64
+	stableSinceMillis uint64
 	// hasDeletedEarly says that the key was live in the first quarter of the faults.
 	hasDeletedEarly, hasEnded bool
 }
@@ -113,7 +118,8 @@ func addDeleter(w *world) *deleter {
 func (d *deleter) start() { d.isAsking = false }
 
 func (d *deleter) isCensored() bool {
-	return d.world.plan.forcing.isCensoring() && !d.world.faults.hasEnded
+	w := d.world
+	return (w.plan.forcing.isCensoring() && !w.faults.hasEnded) || w.nowMillis%copyDelayPeriodMillis < w.plan.copyDelayMillis
 }
 
 func (d *deleter) tick() {
@@ -122,6 +128,8 @@ func (d *deleter) tick() {
 		return
 	}
 	switch {
+	case mode == forcingWriters && w.step == 4*stepsPerSlot:
+		w.startDeletingWriters()
 	case mode == forcingOutages && w.drawChance(0.003):
 		d.fillDisk(drawElement(w.random, w.aggregators...))
 	case mode == forcingPartition && w.step == partitionSlot*stepsPerSlot:
@@ -318,6 +326,7 @@ func (d *deleter) checkConfirmedCalls() {
 
 func (d *deleter) check() {
 	w, mode := d.world, d.world.plan.forcing
+	d.updateStableRecord()
 	d.checkAppliedOnce()
 	d.checkConfirmedCalls()
 	isWithheld := slices.ContainsFunc(w.observer.finalVerdicts, func(verdict *protocol.Verdict) bool { return verdict.Reason == protocol.ReasonWriteWithheld })
@@ -355,7 +364,7 @@ func (r *serverReplica) GetActiveLog() (*protocol.Log, error) { return r.store.i
 // findHolder returns no write if the copy lacks the entry that holds version.
 func (r *logCopy) findHolder(version uint64) protocol.IndexedEntry {
 	for index := r.firstHashSize; index < r.size; index++ {
-		if write := r.branch.entries[index].Write; write != nil && write.Key == recordKey && write.HoldsVersion(version) {
+		if write := r.branch.entries[index].Write; write != nil && write.HoldsVersion(version) {
 			return protocol.IndexedEntry{Index: index, Entry: r.branch.entries[index]}
 		}
 	}
@@ -364,9 +373,12 @@ func (r *logCopy) findHolder(version uint64) protocol.IndexedEntry {
 
 // ReadRecord implements audit.Log.
 func (r *logCopy) ReadRecord(key string) (*protocol.Write, *protocol.Log, error) {
-	if r.size == 0 {
+	switch {
+	case r.size == 0:
 		return nil, nil, errBeyondLog
-	} else if key != recordKey {
+	case key == publisherRegistrationKey:
+		return r.branch.getRegistration(r.size), r.branch.identity, nil
+	case key != r.getKey():
 		return nil, r.branch.identity, nil
 	}
 	return r.branch.records[r.branch.getOffset(r.size-1)], r.branch.identity, nil

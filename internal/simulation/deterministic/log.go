@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// recordKey is the only key that is written, so the state trie is one leaf.
+	// recordKey is the only key that is written, unless a keySetup names another, so the state trie is one leaf.
 	recordKey = "manifest"
 	// decoyKey is never written, so no two receipts of it contradict each other.
 	decoyKey = "decoy"
@@ -20,7 +20,8 @@ const (
 // branch is one log that the server has signed. It only grows.
 type branch struct {
 	identity *protocol.Log
-	entries  []protocol.Entry
+	keySetup
+	entries []protocol.Entry
 	// records holds the record of recordKey after each entry, and heads the head after each.
 	records    []*protocol.Write
 	heads      []protocol.TreeHead
@@ -35,8 +36,8 @@ type branch struct {
 	gapIndex, gapSize uint64
 }
 
-func newBranch(identity *protocol.Log) *branch {
-	return &branch{identity: identity, nodes: protocol.PartialTree{}}
+func newBranch(w *world) *branch {
+	return &branch{identity: w.identity, keySetup: w.plan.keySetup, nodes: protocol.PartialTree{}}
 }
 
 func (b *branch) getSize() uint64 { return b.frontier.Size }
@@ -82,15 +83,15 @@ func (b *branch) skipTo(size uint64) {
 
 // proveState returns the proof of key in the trie whose only leaf is record, which may be nil.
 func proveState(key string, record *protocol.Write) protocol.StateProof {
-	if key == recordKey || record == nil {
+	if record == nil || key == record.Key {
 		return protocol.StateProof{Record: record}
 	}
-	return protocol.StateProof{Neighbor: &protocol.TrieLeaf{KeyHash: protocol.HashKey(recordKey), RecordHash: record.Hash()}}
+	return protocol.StateProof{Neighbor: &protocol.TrieLeaf{KeyHash: protocol.HashKey(record.Key), RecordHash: record.Hash()}}
 }
 
 func (b *branch) getRecord() *protocol.Write {
 	if len(b.records) == 0 {
-		return nil
+		return b.initialRecord
 	}
 	return b.records[len(b.records)-1]
 }
@@ -110,7 +111,7 @@ func (b *branch) contains(head protocol.TreeHead, size uint64) bool {
 // appendEntry appends entry with the state root of record.
 func (b *branch) appendEntry(entry protocol.Entry, record *protocol.Write) {
 	if record != nil {
-		keyHash, recordHash := protocol.HashKey(recordKey), record.Hash()
+		keyHash, recordHash := protocol.HashKey(record.Key), record.Hash()
 		entry.StateRoot = protocol.HashTrieLeaf(&keyHash, &recordHash)
 	}
 	leaf := entry.LeafHash()

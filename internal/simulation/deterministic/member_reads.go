@@ -40,8 +40,8 @@ type memberAnswer struct {
 // LocateRecords implements audit.Log.
 func (r *logCopy) LocateRecords(keys []string) (records []api.RecordLocation, head protocol.TreeHead, err error) {
 	records = make([]api.RecordLocation, len(keys))
-	if record, size := r.findRecord(); record != nil && slices.Contains(keys, recordKey) {
-		records[slices.Index(keys, recordKey)] = api.RecordLocation{Hash: record.Hash(), LogSize: max(size, r.firstHashSize)}
+	if record, size := r.findRecord(); record != nil && slices.Contains(keys, record.Key) {
+		records[slices.Index(keys, record.Key)] = api.RecordLocation{Hash: record.Hash(), LogSize: max(size, r.firstHashSize)}
 	}
 	if r.size > 0 {
 		head = r.branch.getHead(r.size)
@@ -94,7 +94,7 @@ func (w *world) tickMemberReads() {
 }
 
 func (a *aggregator) answerMemberRead() []memberAnswer {
-	membership, claims, err := a.core.ClaimRecords([]string{recordKey})
+	membership, claims, err := a.core.ClaimRecords([]string{a.world.plan.getKey()})
 	if err != nil {
 		return nil
 	}

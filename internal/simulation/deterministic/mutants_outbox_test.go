@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -60,4 +61,19 @@ func TestForcedCopyMutantsAreCaught(t *testing.T) {
 			t.Logf("%s: %s", name, match[1])
 		})
 	}
+}
+
+// deletionMutants are those that WorkloadDeletions must catch, with the real members and servers.
+var deletionMutants = map[string]mutant{
+	"10_copy_is_offered_before_its_commit":   {Saved, forcedCopyMutants["10_copy_is_offered_before_its_commit"]},
+	"10_unlimited_copy_has_an_ordinary_form": {Saved, forcedCopyMutants["10_unlimited_copy_has_an_ordinary_form"]},
+	"11_forcing_ends_with_its_call":          {Progress, forcedCopyMutants["11_forcing_ends_with_its_call"]},
+	"11_stored_deletion_is_not_forced":       {Progress, forcedCopyMutants["11_stored_deletion_is_not_forced"]},
+	"11_publisher_has_no_copy":               {Progress, []patch{{forcedCopyPath, "next.RegistrationVersion == 0 && !o.config.IsOwner,", "!o.config.IsOwner,"}}},
+	"12_ended_call_replaces_any_record":      {Saved, forcedCopyMutants["12_ended_call_replaces_any_record"]},
+	"12_successor_gets_another_version":      {Saved, forcedCopyMutants["12_successor_gets_another_version"]},
+	"12_conditional_copy_skips_versions":     {Saved, forcedCopyMutants["12_conditional_copy_skips_versions"]},
+	"13_later_put_is_sent_beside_a_copy":     {Saved, slices.Concat(forcedCopyMutants["13_later_write_is_sent_beside_a_copy"], forcedCopyMutants["13_later_put_is_signed_beside_a_copy"])},
+	"14_deletion_with_a_copy_is_canceled":    {Saved, slices.Concat(forcedCopyMutants["14_deletion_with_a_copy_is_canceled"], forcedCopyMutants["14_deletion_with_a_copy_fails"])},
+	"14_pruned_copy_blocks_its_key":          {Progress, forcedCopyMutants["14_pruned_copy_blocks_its_key"]},
 }

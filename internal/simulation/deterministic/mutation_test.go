@@ -60,7 +60,7 @@ func forEachMutant(t *testing.T, test func(*testing.T, Workload, mutant)) {
 		{WorkloadFaults, stagingMutants}, {WorkloadCluster, signingMutants}, {WorkloadConfirmation, valueMutants}, {WorkloadConfirmation, confirmationMutants}, {WorkloadReports, reportMutants}, {WorkloadAudit, auditMutants}, {WorkloadHandover, handoverMutants},
 		{WorkloadForcing, forcingMutants}, {WorkloadFaults, statusMutants}, {WorkloadAudit, memberReadMutants}, {WorkloadConfirmation, memberReadCheatMutants}, {WorkloadForcing, memberReadForcingMutants},
 		{WorkloadSlowSource, slowSourceMutants}, {WorkloadWriters, writerMutants}, {WorkloadHandover, policyMutants}, {WorkloadArchive, archiveMutants}, {WorkloadClocks, clockMutants},
-		{WorkloadNotices, noticeMutants}, {WorkloadRetirement, retirementMutants},
+		{WorkloadNotices, noticeMutants}, {WorkloadRetirement, retirementMutants}, {WorkloadDeletions, deletionMutants},
 	} {
 		for name, m := range group.mutants {
 			t.Run(string(group.workload)+"/"+name, func(t *testing.T) { test(t, group.workload, m) })

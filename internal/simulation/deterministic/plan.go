@@ -92,8 +92,9 @@ type plan struct {
 	pushesNoEntries bool
 	// clientsLeave makes a client go offline once its attestation has reached a quorum, even if that refused it.
 	clientsLeave bool
-	// forcing is empty outside WorkloadForcing.
+	// forcing is empty outside WorkloadForcing and WorkloadDeletions.
 	forcing forcingMode
+	deletionPlan
 	bounds
 	clusterPlan
 	handoverPlan
@@ -146,6 +147,8 @@ func drawPlan(seed uint64, workload Workload, random *rand.Rand) plan {
 		p.addArchives(random)
 	case WorkloadForcing:
 		p.drawForcingPlan(seed, random)
+	case WorkloadDeletions:
+		p.drawDeletionPlan(seed, random)
 	case WorkloadReports:
 		p.drawReportPlan(random)
 	case WorkloadOverload:

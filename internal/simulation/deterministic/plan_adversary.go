@@ -28,6 +28,8 @@ const (
 	WorkloadProposals Workload = "proposals"
 	// WorkloadForcing has forced deletions, which the production cluster applies or censors.
 	WorkloadForcing Workload = "forcing"
+	// WorkloadDeletions has clients that put, delete and cancel while the provider refuses them, through restarts, rotations and a migration.
+	WorkloadDeletions Workload = "deletions"
 	// WorkloadReports cheats one client whose session stays open, and which reports to the faulty aggregator first.
 	WorkloadReports Workload = "reports"
 	// WorkloadSlowSource has an honest provider, and a faulty aggregator that serves its entries slowly.

@@ -73,7 +73,7 @@ func (h *history) isValidPrefix(prefix, head protocol.TreeHead) bool {
 // applyWrites appends the writes that have the next version. Their signatures are the caller's concern.
 func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 	for _, next := range writes {
-		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckTransition(&next.Write, b.getRecord(), nil) == nil {
+		if next.Write.SetReplacedVersion(b.getRecord().GetVersion()); b.identity.CheckTransition(&next.Write, b.getRecord(), b.getRegistration(b.getSize())) == nil {
 			if len(next.Value) > 0 { // A batch has only a reference to a large value.
 				h.values[next.Write.ValueHash] = next.Value
 			}
@@ -85,7 +85,7 @@ func (h *history) applyWrites(b *branch, writes []protocol.WriteWithValue) {
 // newWrite returns the owner's write of a random value.
 func (w *world) newWrite(version uint64) []protocol.WriteWithValue {
 	value := w.drawHash()
-	write := protocol.Write{Key: recordKey, Version: version, ValueHash: protocol.HashBytes(value[:])}
+	write := protocol.Write{Key: w.plan.getKey(), Version: version, ValueHash: protocol.HashBytes(value[:])}
 	w.identity.SignWrite(&write, ownerKey)
 	w.mutations[write.ValueHash] = &mutation{startMillis: w.nowMillis}
 	return []protocol.WriteWithValue{{Write: write, Value: value[:]}}
@@ -132,6 +132,7 @@ func (w *world) buildReceipt(b *branch, checkpoint protocol.Checkpoint, request 
 	response := &protocol.ReadResponse{Checkpoint: checkpoint, Tick: b.entries[offset], Path: request.path, Proof: b.prove(checkpoint.Size, checkpoint.Size-1)}
 	for _, query := range request.read.Queries {
 		result := protocol.ReadResult{State: proveState(query.Key, b.records[offset])}
+		result.Endorsement = w.endorseRecord(result.State.Record)
 		if !query.OmitsValue(result.State.Record) {
 			result.Value = w.values[result.State.Record.ValueHash]
 		}

@@ -14,6 +14,8 @@ type retirement struct {
 	sealed []byte
 	// lastHeads is nil until it has those of a quorum.
 	lastHeads []protocol.TreeHead
+	// heldDeletions are those that came with lastHeads.
+	heldDeletions []protocol.PendingDeletion
 	// postingSlot is the first in which the retirement is posted.
 	postingSlot  uint64
 	isCollecting bool
@@ -50,6 +52,9 @@ func (r *retirement) tick() {
 func (r *retirement) registerSuccessor() {
 	w, successor := r.world, r.world.genesis.Log
 	successor.Sequence, successor.Descriptor.Generation, successor.FirstEpoch = 1, 1, w.genesis.Ledger.EpochAt(w.observer.greatestHeight+1)+1
+	if w.plan.forcing == forcingWriters {
+		r.describeInitialState(&successor.Descriptor)
+	}
 	w.countEvent("successor registration")
 	w.submitTransactions(r.process, [][]byte{protocol.Transaction{Configure: &successor}.Seal(w.ledgerID, successor.Descriptor.ComputeID(), ownerKey)})
 }
@@ -71,7 +76,7 @@ func (r *retirement) collectLastHeads() {
 		if r.isCollecting = false; r.hasQuorum(responses) || r.hasEveryRetainedHead(answered) {
 			var heads []protocol.TreeHead
 			for _, response := range responses {
-				heads = append(heads, response.Head)
+				heads, r.heldDeletions = append(heads, response.Head), append(r.heldDeletions, response.Deletions...)
 			}
 			r.lastHeads, r.postingSlot = heads, w.getSlot()+w.drawBetween(0, epochBlocks)
 			w.tracef("the owner has last heads of sizes %d, %d and %d", heads[0].Size, heads[1].Size, heads[2].Size)

@@ -152,7 +152,7 @@ func (c *cluster) abandonProposals(r *serverReplica, head protocol.TreeHead) {
 	c.abandonedCount++
 	w.countEvent("proposals abandoned")
 	w.tracef("%s abandons the proposals up to size %d", r.name, main.getSize())
-	w.main = (&serverDisk{entries: r.store.entries[:main.checkpoint.Size]}).openStore(w.identity)
+	w.main = (&serverDisk{entries: r.store.entries[:main.checkpoint.Size]}).openStore(w)
 	w.main.checkpoint, w.branches[0] = main.checkpoint, w.main
 }
 

@@ -70,7 +70,7 @@ func (r *serverReplica) start() {
 	applied := must(replication.DecodeApplied(r.disk.metadata))
 	raftLog, hardState := r.disk.openRaftLog(applied.Position)
 	r.replicaMemory = replicaMemory{
-		startMillis: w.nowMillis, raftLog: raftLog, store: r.disk.openStore(w.identity), metadata: r.disk.metadata,
+		startMillis: w.nowMillis, raftLog: raftLog, store: r.disk.openStore(w), metadata: r.disk.metadata,
 		applier: replication.NewApplier(r, applied), committer: sequencing.NewCommitter(w.genesis, w.identity, serverKey), follower: newFollower(w, r.process),
 	}
 	r.coreLog = archivingStore{r, newHashArchive(w, r.process, w.plan.isProviderBucketDown)}
@@ -229,7 +229,7 @@ func (r *serverReplica) Import(protocol.PublicKey) ([]byte, error) {
 		return nil, nil
 	}
 	r.world.countEvent("server snapshot")
-	r.store, r.metadata = r.download.openStore(r.world.identity), r.download.metadata
+	r.store, r.metadata = r.download.openStore(r.world), r.download.metadata
 	r.disk.agreedSize = r.Size()
 	r.world.tracef("%s loads a snapshot of size %d", r.name, r.Size())
 	return r.metadata, r.Sync()

@@ -72,14 +72,14 @@ func (r *serverReplica) collectProposals(applied replication.Position) []replica
 // verifyBatches has the result of directory.Snapshot.AttachBatches on this replica, and of the importer's verification.
 func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.Position) bool {
 	w, proposals, size := r.world, r.collectProposals(applied), uint64(len(snapshot.entries))
-	exported, begin, firstProposal := snapshot.openStore(w.identity), size, len(proposals)
+	exported, begin, firstProposal := snapshot.openStore(w), size, len(proposals)
 	agreedSize := max(r.sequencing.GetStatus().AgreedSize, r.disk.agreedSize, r.savedHead.Size)
 	for ; begin > agreedSize && firstProposal > 0; firstProposal-- {
 		for begin--; begin > 0 && snapshot.entries[begin-1].Write != nil; {
 			begin--
 		}
 	}
-	expected := (&serverDisk{entries: snapshot.entries[:begin]}).openStore(w.identity)
+	expected := (&serverDisk{entries: snapshot.entries[:begin]}).openStore(w)
 	for _, proposal := range proposals[firstProposal:] {
 		if recovery.IsLoad(proposal.Data) {
 			return false
@@ -94,5 +94,5 @@ func (r *serverReplica) verifyBatches(snapshot *serverDisk, applied replication.
 // acceptsLink reports whether snapshot contains the saved head, or may be compared with it later.
 func (r *serverReplica) acceptsLink(snapshot *serverDisk, saved protocol.TreeHead) bool {
 	size := uint64(len(snapshot.entries))
-	return saved.Size == 0 || snapshot.openStore(r.world.identity).contains(saved, size) || new(r.sequencing.GetStatus().Recovery).DefersVerification(size, saved.Size)
+	return saved.Size == 0 || snapshot.openStore(r.world).contains(saved, size) || new(r.sequencing.GetStatus().Recovery).DefersVerification(size, saved.Size)
 }

@@ -53,8 +53,8 @@ func (d *serverDisk) saveRaftLog(log *raft.MemoryStorage) {
 }
 
 // openStore returns the log with the synced entries.
-func (d *serverDisk) openStore(identity *protocol.Log) *branch {
-	store := newBranch(identity)
+func (d *serverDisk) openStore(w *world) *branch {
+	store := newBranch(w)
 	store.copyEntries(d.entries)
 	return store
 }

@@ -50,6 +50,9 @@ func (r *logCopy) getKeyState() staging.KeyState {
 			return staging.KeyState{Version: write.Version, LogSize: size}
 		}
 	}
+	if r.size > 0 {
+		return staging.KeyState{Version: r.branch.initialRecord.GetVersion()}
+	}
 	return staging.KeyState{}
 }
 
@@ -59,8 +62,8 @@ func (r *logCopy) hasWriteOf(valueHash protocol.Hash) bool {
 
 func (h *valueHolder) stageValue(w *world, log logCopy, request *api.StageRequest) (isStaged bool, err error) {
 	state := staging.NodeState{LogSize: log.size, MinLifetime: 1, Registration: greedyRegistration}
-	if request.Write.Key == recordKey {
-		state.Version, state.Registration = log.getKeyState().Version, nil
+	if request.Write.Key == w.plan.getKey() {
+		state.Version, state.Registration = log.getKeyState().Version, w.plan.getRegistration(log.size)
 	}
 	pin, err := staging.CheckRequest(w.identity, request, state)
 	if err != nil {
@@ -76,7 +79,7 @@ func (h *valueHolder) stageValue(w *world, log logCopy, request *api.StageReques
 }
 
 func (h *valueHolder) releasePins(log logCopy, finalSize uint64) []staging.Pin {
-	h.inventory.SetKeyStates(map[protocol.Hash]staging.KeyState{protocol.HashKey(recordKey): log.getKeyState()})
+	h.inventory.SetKeyStates(map[protocol.Hash]staging.KeyState{protocol.HashKey(log.getKey()): log.getKeyState()})
 	released := h.inventory.ReleasePins(finalSize)
 	for _, pin := range released {
 		h.stored.pins = slices.DeleteFunc(slices.Clone(h.stored.pins), func(stored staging.Pin) bool { return stored.PinID == pin.PinID })

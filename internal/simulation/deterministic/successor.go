@@ -28,7 +28,10 @@ func startSuccessor(parent *world) *successor {
 		identity: protocol.NewLog(state.LatestLog().Descriptor(), signatureCache), step: parent.step, nowMillis: parent.nowMillis,
 		queue: map[uint64][]event{}, validators: parent.validators, plan: parent.plan.planSuccessor(),
 	}
-	w.faults.hasEnded = true
+	if w.faults.hasEnded = true; parent.plan.forcing == forcingWriters {
+		w.plan.forcing, w.plan.policies, w.plan.keySetup = forcingWriters, parent.plan.policies, parent.retirement.getSuccessorSetup()
+		w.plan.replicaRequestRate = parent.plan.replicaRequestRate
+	}
 	w.observer = &observer{world: w, blocks: map[protocol.Hash]*observedBlock{}, finalConfigurations: state.LatestLog().Configurations}
 	s := &successor{world: w, parent: parent, blocks: map[*observedBlock]*observedBlock{}, registeredState: state}
 	s.copyLedger()
@@ -36,6 +39,9 @@ func startSuccessor(parent *world) *successor {
 	for _, p := range w.network.processes {
 		p.name = "successor/" + p.name
 		w.startProcess(p)
+	}
+	if w.plan.forcing == forcingWriters {
+		s.adoptWriters()
 	}
 	parent.schedule(1, s.tick)
 	return s
@@ -81,6 +87,7 @@ func (s *successor) copyLedger() {
 	}
 	for _, block := range source.finalChain[len(o.finalChain):] {
 		o.finalChain = append(o.finalChain, s.copyBlock(block))
+		o.getFinal().finalSlot = block.finalSlot
 		for _, data := range block.records {
 			record := decodeRecord(data)
 			if o.checkRecord(o.getFinal(), record); record.Log == s.identity.ID && record.Verdict != nil {
@@ -110,6 +117,9 @@ func (s *successor) findMissingVerdict() string {
 	}
 	if verdicts := s.observer.finalVerdicts; len(verdicts) == 0 || verdicts[len(verdicts)-1].Outcome != protocol.Consistent {
 		return "the successor is not consistent"
+	}
+	if slices.ContainsFunc(s.clients, func(c *client) bool { return !c.isOffline }) {
+		return "a client of the successor has an attestation without a covering epoch, or a pending write"
 	}
 	return ""
 }

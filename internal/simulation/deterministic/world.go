@@ -196,7 +196,7 @@ func newWorld(seed uint64, options Options) *world {
 // addLogNodes adds the provider and the aggregators of w.identity.
 func (w *world) addLogNodes() {
 	w.network.cutCounts = map[link]int{}
-	w.main, w.values, w.adversary = w.addBranch(newBranch(w.identity)), map[protocol.Hash][]byte{}, newAdversary(w)
+	w.main, w.values, w.adversary = w.addBranch(newBranch(w)), map[protocol.Hash][]byte{}, newAdversary(w)
 	w.mutations, w.cheatedEpochs, w.stagingChecks = map[protocol.Hash]*mutation{}, map[uint64]bool{}, newStagingChecks()
 	if w.plan.isProviderHonest() {
 		w.cluster = addCluster(w)

@@ -1,0 +1,28 @@
+# Forced deletions in the deterministic simulator
+
+**Problem.** The simulator forced deletions with one call that never ended. Publishers, restarts, restored stores and successor logs met the forcing only in the outbox's model, whose members and servers are stand-ins.
+
+**Decision.** The workload `deletions` gives the simulator's writers a driver for the rounds. One to three of them put, delete and cancel one key, with and without conditions, through the real outbox, session, members and servers. The provider refuses them for up to 25 s, delays the members' copies, and applies kept writes and copies later. Clients crash, also between a copy's signature and its commit, and restore old stores. Every second seed has a publisher whose key is rotated. Every third has a migration, through which running calls continue.
+
+| Check | Rule of the outbox |
+| --- | --- |
+| A copy is stored before it is offered | 10 |
+| Without faults, no record outlasts a deletion that may replace it by 9 s | 11 |
+| An operation applies once, also across logs, and meets its condition. It neither replaces nor is offered over a write that began after its call | 12 |
+| A client's writes apply in the order of their calls | 13 |
+| None applies after it has failed, and each has an outcome in the end | 14 |
+
+`deletionMutants` has 11 mutants, at least two for each rule but 13, which has one. Each is caught within 40 seeds.
+
+## What failed first
+
+Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 9 s, and the key was rarely left alone for that long. Five schedules of one deletion each now take two seeds in nine. Another client's put right after an offer, and a stricter check of conditions, caught one more. The mutant that lets earlier writes be signed again is left to the model.
+
+## What is still a stand-in
+
+| Part | In the simulator |
+| --- | --- |
+| The registration | The trie has one leaf, so each node derives the registration from the size of its log. It is never deleted, so no revocation is forced, and the owner repeats no voided deletion |
+| The migration | It takes the record of the largest last head, and applies the first valid copy that a member holds. The planner does not run, and there is one successor |
+| The provider | It has one valid log. Forks and forged answers beside a writer's forcing are only in the model |
+| The client | Its store and its signer never fail, and it has one key |
