@@ -58,7 +58,9 @@ func (c relayedCall[T]) run(ctx context.Context) (result T, err error) {
 	for {
 		relays, startsDirect, silenceErr := c.schedule.Advance(time.Since(startTime))
 		if silenceErr != nil {
-			cancel(nil) // The dials keep their positions in the members' queues.
+			if cancel(nil); directEnded != nil { // The dials keep their positions in the members' queues.
+				<-directEnded
+			}
 			return result, silenceErr
 		}
 		for _, relay := range relays {

@@ -82,6 +82,10 @@ type sharedReportKey struct {
 // shareReport lets the clients of a Network that have the same view use one request. Each sends its own if a member needs receipts.
 // A timeout holds for all of them, because their own requests would only wait for the silent member as long again.
 func (n *Network) shareReport(request *session.ReportRequest, call func(*session.ReportRequest) (result session.ReportResult, hasTimedOut bool)) session.ReportResult {
+	if request.IsUnmatched {
+		result, _ := call(request)
+		return result
+	}
 	message := &request.Message
 	key := sharedReportKey{request.Cosigners.ConfigurationSequence, request.Member, message.View.TreeHead, message.NeedsForwarding, message.OmitsEvidence}
 	getResult, isShared := n.reports.LoadOrStore(key, sync.OnceValues(func() (session.ReportResult, bool) {

@@ -26,3 +26,13 @@ func TestClientRepeatsAFailedSharedReportUnlessItTimedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestReportOfAnUnmatchedViewWaitsForNoOther(t *testing.T) {
+	network, request := new(Network), &session.ReportRequest{Cosigners: new(protocol.Cosigners), IsUnmatched: true}
+	network.shareReport(request, func(*session.ReportRequest) (session.ReportResult, bool) {
+		for range network.reports.Range {
+			t.Error("the request is shared")
+		}
+		return session.ReportResult{}, false
+	})
+}

@@ -10,7 +10,7 @@
 
 **Rejected.** The direct step could follow silent members whenever an attestation has receipts. In a withholding every session has some, and members with a long handshake queue are silent, so each session would dial all of them. Reports already ask every member in turn.
 
-**Limit.** A restored session has no reports. If its first f + 1 members are silent, its view goes to the ledger, and its receipts wait for one of them or for the next session.
+**Limit.** A restored session has no reports. That is [fixed](bug-restored-receipts-behind-silent-members.md).
 
 ## Refused receipts without a quorum
 

@@ -21,7 +21,8 @@ const (
 	maxPrioritizedViews  = 4096
 	// hintReplayTimeout is how long the replay has to reach a view. Most honest views precede their entries by less.
 	hintReplayTimeout = 500 * time.Millisecond
-	// After hintAdoptionDelay, a view is adopted even if its report has not arrived. Before, the report's receipts may name the key.
+	// After hintAdoptionDelay, a view is adopted even if its report has not arrived, so the provider cannot use up a view's priority for free.
+	// Before, the report's receipts may name the key.
 	hintAdoptionDelay = 3 * time.Second
 	// maxHintChecksPerSecond bounds each of three costs of forged hints. Beyond it, a hint is ignored.
 	maxHintChecksPerSecond = 1000
@@ -72,7 +73,7 @@ func (h *viewHints) classifyHints(hints [][]byte) func() inbound.HandshakeClass 
 	}
 	time.AfterFunc(hintAdoptionDelay, func() {
 		for _, view := range views {
-			if h.compareView(view) == protocol.ViewConflicting {
+			if h.compareView(view) != protocol.ViewMatched {
 				h.adoptView(view)
 			}
 		}

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/net/inbound"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
@@ -56,8 +58,8 @@ func TestOnlySignedViewsThatTheLogLacksGetPriority(t *testing.T) {
 		time.Sleep(hintReplayTimeout)
 		requireClasses(inbound.HandshakeUrgent, inbound.HandshakeOrdinary, inbound.HandshakeUrgent, inbound.HandshakeElevated)
 		time.Sleep(hintAdoptionDelay)
-		if len(adopted) != 2 || !slices.Equal(slices.Sorted(slices.Values([]uint64{<-adopted, <-adopted})), []uint64{6, 12}) {
-			t.Error("the adopted views are not the two conflicting ones")
+		if len(adopted) != 3 || !slices.Equal(slices.Sorted(slices.Values([]uint64{<-adopted, <-adopted, <-adopted})), []uint64{6, 12, 20}) {
+			t.Error("the adopted views are not those that the log lacks")
 		}
 		if classify(sign(6, 1, key)) == nil {
 			t.Error("the repetition of a report has no priority")
@@ -69,5 +71,21 @@ func TestOnlySignedViewsThatTheLogLacksGetPriority(t *testing.T) {
 		if classify(sign(21, 1, key)) != nil || classify(sign(7, 1, key)) == nil {
 			t.Error("a flood of views beyond the log must exhaust their signature checks, and only theirs")
 		}
+	})
+}
+
+// The provider signs any number of views beyond the log, and only a receipt shows which one is a victim's.
+func TestFloodOfHintsLeavesPriorityToAPaddedBranch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		key, identity := protocol.GenerateKey(), &protocol.Log{}
+		identity.Origin, identity.ServerKey = "hints", key.Public()
+		hints := newViewHints(new(hintedLog), identity, func(protocol.Checkpoint) {})
+		var err error
+		for size := range uint64(maxHintChecksPerSecond) {
+			if hints.classifyHints([][]byte{wire.Encode(new(identity.SignCheckpoint(protocol.TreeHead{Size: 1 + size}, key)))}) == nil {
+				err = fmt.Errorf("the view of size %d gets no priority", 1+size)
+			}
+		}
+		testutil.ExpectFailure(t, err)
 	})
 }

@@ -19,6 +19,8 @@ const (
 	busyProviderSteps, busyProviderJitterSteps = 8, 8
 	// The first f members then share memberSteps, which include the wait for a handshake.
 	memberSteps, memberJitterSteps = 8, 4
+	// An application that waits for a deferrable request does so for at most maxAwaitedSteps. The last member and the direct step have the final 4.
+	maxAwaitedSteps, lastAwaitedSteps = 24, 4
 	// The delay after a busy answer starts at one step and doubles up to maxRetrySteps. While the members are overloaded it is overloadRetrySteps.
 	maxRetrySteps, overloadRetrySteps = 4, 8
 )
@@ -89,8 +91,8 @@ type RelaySchedule struct {
 	relays []relayState
 	// The next member is asked at memberAt. The first waits until dialAt if it needs a dial, which is 0 unless the provider may still answer a deferrable request.
 	memberAt, dialAt time.Duration
-	// turnsEndAt is when the direct step may start, and endAt when the schedule fails without it.
-	turnsEndAt, endAt                 time.Duration
+	// turnsEndAt is when the direct step may start, and endAt when the schedule fails without it. It fails at deadline even with it.
+	turnsEndAt, endAt, deadline       time.Duration
 	hasMemberAnswer, hasStartedDirect bool
 }
 
@@ -103,7 +105,7 @@ func newRelaySchedule(config RelayConfig, isDeferrable bool) *RelaySchedule {
 	s := &RelaySchedule{
 		RelayConfig: config, isDeferrable: isDeferrable, relays: []relayState{{}},
 		step:     min(time.Duration(config.Ledger.WindowBlocks)*config.Ledger.BlockInterval()/16, maxRelayStep),
-		memberAt: min(config.ProviderTimeout, config.Timeout/3), turnsEndAt: config.Timeout / 2, endAt: Never,
+		memberAt: min(config.ProviderTimeout, config.Timeout/3), turnsEndAt: config.Timeout / 2, endAt: Never, deadline: Never,
 	}
 	if isDeferrable {
 		s.deferDial(0)
@@ -122,6 +124,10 @@ func (q *BoundaryQuery) NewRelaySchedule(config RelayConfig) *RelaySchedule {
 func (d *Delivery) NewRelaySchedule(config RelayConfig) *RelaySchedule {
 	s := newRelaySchedule(config, d.isDeferrable || (d.isProtected && d.isHinted && config.AreMembersOverloaded()))
 	s.needsDirect, s.isPosted = !d.isDeferrable && len(d.Attestation.Receipts) > 0 && !d.Attestation.hasReports, d.IsPosted
+	if d.isDeferrable && !d.isScheduled && config.Timeout == Never {
+		s.deadline = max(maxAwaitedSteps*s.step, config.DirectTimeout+maxAwaitedSteps*s.step/2)
+		s.turnsEndAt = s.deadline - lastAwaitedSteps*s.step
+	}
 	return s
 }
 
@@ -144,7 +150,7 @@ func (s *RelaySchedule) Advance(now time.Duration) (relays []int, startsDirect b
 	if startsDirect = s.hasMemberAnswer && now >= s.turnsEndAt && !s.hasStartedDirect; startsDirect {
 		s.hasStartedDirect, s.endAt = true, Never
 	}
-	if now >= s.endAt {
+	if now >= min(s.endAt, s.deadline) {
 		s.HasOverload = s.AreMembersOverloaded()
 		return nil, false, ErrRelaysSilent
 	}
@@ -181,7 +187,7 @@ func (s *RelaySchedule) addMember(now time.Duration) {
 
 // GetWakeTime returns when Advance has work next, or Never.
 func (s *RelaySchedule) GetWakeTime() time.Duration {
-	earliest := min(s.memberAt, s.endAt)
+	earliest := min(s.memberAt, s.endAt, s.deadline)
 	if s.hasMemberAnswer && !s.hasStartedDirect {
 		earliest = min(earliest, s.turnsEndAt)
 	}

@@ -1,12 +1,14 @@
 package session_test
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/client/session"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -49,7 +51,8 @@ func TestRelayScheduleDefersEachFurtherDial(t *testing.T) {
 		{false, false, 4, 1, session.Never, "busy silent silent", "member 0s, member 3.5s, end 8.5s"},
 		{false, false, 7, 1, session.Never, "silent silent silent failed", "member 1s, member 2.25s, member 3.5s, direct 3.5s"},
 		{true, false, 4, 0, session.Never, "busy busy unreachable", "member 4s, member 4s, end 4s"},
-		{true, false, 4, 0, session.Never, "busy busy silent", "member 4s, member 4s, end 13s"},
+		{true, false, 4, 0, session.Never, "busy busy silent", "member 4s, member 4s, end 12s"},
+		{true, false, 4, 1, session.Never, "busy silent silent", "member 8s, member 10s, end 12s"},
 		{true, false, 4, 0, session.Never, "unreachable unreachable", "member 0s, direct 0s"},
 		{true, false, 4, 1, session.Never, "busy busy failed", "member 8s, member 8s, direct 8s"},
 		{true, true, 4, 0, session.Never, "busy busy busy", "member 0s, member 4s, end 4s"},
@@ -202,4 +205,16 @@ func TestRequiredViewAtOverloadedMembersStartsNoEarlyAttestation(t *testing.T) {
 		return session.ReportResult{IsDropped: member < 2, IsUnreachable: member >= 2}
 	})
 	expectEqual(t, "time to the attestation", elapsed, epoch)
+}
+
+// A middlebox that accepts connections and forwards nothing looks like an overload.
+func TestRequiredViewGoesToTheLedgerEarlyIfNoHandshakeEnds(t *testing.T) {
+	h := newHarness(t, session.Config{})
+	h.readConfirmed()
+	h.readKey(session.PolicyRequire, "key")
+	var err error
+	if h.dropReports(h.genesis.Ledger.EpochDuration()/2, true); len(h.requests.Deliveries) == 0 {
+		err = errors.New("there is no attestation after half an epoch")
+	}
+	testutil.ExpectFailure(t, err)
 }

@@ -115,6 +115,8 @@ type ReportRequest struct {
 	// Member is an index in Cosigners.Group.
 	Member  int
 	Message protocol.ViewReport
+	// IsUnmatched says that the view has several reports and that a member has lacked it. The driver then waits for no ReportResult.IsShareable.
+	IsUnmatched bool
 
 	report  *report
 	attempt *reportAttempt

@@ -235,6 +235,7 @@ func (c *Core) startAttempt(now time.Duration) {
 		for member := range group {
 			if member == attempt.member || (c.isClosed && !sent.isHinted()) { // A closing client cannot repeat it.
 				request := &ReportRequest{Cosigners: sent.cosigners, Member: member, Message: sent.message, report: sent, attempt: attempt}
+				request.IsUnmatched = sent.view.hasUnmatchedReports()
 				request.Message.NeedsForwarding = member == attempt.member
 				c.getEffects().Reports, attempt.pendingCount = append(c.getEffects().Reports, request), attempt.pendingCount+1
 			}
@@ -255,6 +256,10 @@ func (c *Core) startAttempt(now time.Duration) {
 	if r.stayUntil != 0 {
 		attempt.lateAt = min(attempt.lateAt, r.stayUntil)
 	}
+}
+
+func (v *pendingView) hasUnmatchedReports() bool {
+	return len(v.reports) > 1 && slices.ContainsFunc(v.reports, func(sent *report) bool { return sent.signed != sent.matched })
 }
 
 // startProbe asks the provider for the confirmation of open. A client that reaches no aggregator must still learn of one, or its reads would pause for ever.

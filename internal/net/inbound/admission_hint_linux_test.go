@@ -177,23 +177,22 @@ func TestEvictionSendsOneReset(t *testing.T) {
 	t.Parallel()
 	server := listenEcho(t, ServerOptions{Key: protocol.GenerateKey(), MaxConnections: 1})
 	server.SetHintClassifier(func([][]byte) func() HandshakeClass { return nil })
-	server.handshakes.freeSlots = 0
 	testutil.RunInBackground(t.Context(), t, server.Serve)
-	record, sockets := captureClientHello(t), make([]net.Conn, 2)
-	for index := range sockets {
-		socket, err := net.Dial("tcp", server.Address())
-		testutil.RequireNoError(t, err)
-		defer socket.Close()
-		_, err = socket.Write(record)
-		testutil.RequireNoError(t, err)
-		sockets[index] = socket
-		testutil.WaitUntil(t, time.Minute, "a ClientHello is queued", func() bool {
-			server.handshakes.mutex.Lock()
-			defer server.handshakes.mutex.Unlock()
-			return index > 0 || len(server.handshakes.sources) > 0
-		})
-	}
-	if _, err := sockets[0].Read(record); !errors.Is(err, syscall.ECONNRESET) {
+	evicted, err := tls.Dial("tcp", server.Address(), newHintConfig())
+	testutil.RequireNoError(t, err)
+	defer evicted.Close()
+	testutil.WaitUntil(t, time.Minute, "the handshake is complete and acknowledged", func() bool {
+		server.mutex.Lock()
+		defer server.mutex.Unlock()
+		for conn := range server.conns {
+			return server.handshakeCount.Load() == 1 && getTCPInfo(conn.socket.(*polledConn).Control).Unacked == 0
+		}
+		return false
+	})
+	next, err := tls.Dial("tcp", server.Address(), newHintConfig())
+	testutil.RequireNoError(t, err)
+	defer next.Close()
+	if _, err := io.Copy(io.Discard, evicted.NetConn()); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the evicted connection ends with %v; expected ECONNRESET", err)
 	}
 }

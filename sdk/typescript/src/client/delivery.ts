@@ -150,7 +150,8 @@ export class Delivery {
             providerTimeoutMs: Math.min(RELAY_TIMEOUT_MS, (ledger.windowBlocks * ledger.blockIntervalMs) / 4),
             directTimeoutMs: QUORUM_TIMEOUT_MS,
             isDeferrable: this.isDeferrable,
-            needsDirect: () => needsDirect,
+            // Many restored sessions have receipts in an overload.
+            needsDirect: () => needsDirect && (this.sealed.isPosted || network.memberMonitor.load !== "overloaded"),
             onBusyRelay: () => (this.#hasBusyRelay = true),
             onOverload: () => (this.#hasOverload = true),
             parse: (response, scope) => this.#parseRelayed(response, scope),
