@@ -11,8 +11,8 @@ import (
 // The first f members that get a view share one timeout, which starts when the view is due. So neither they
 // nor earlier reports can keep it from an honest member until its page is closed (journal/bug-report-behind-a-decoy.md).
 const (
-	// reportDeadlineMargin is what receipts and the wait for an earlier attempt may add to that timeout.
-	reportDeadlineMargin = 750 * time.Millisecond
+	// reportDeadlineMargin is what receipts and the wait for an earlier attempt may add to that timeout. The next member then has the report within 3.5 s.
+	reportDeadlineMargin = 600 * time.Millisecond
 	// minAttemptTime applies even after the deadline.
 	minAttemptTime = 500 * time.Millisecond
 )

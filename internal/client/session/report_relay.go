@@ -10,8 +10,8 @@ import (
 // Evidence ends the cosigning for all sessions at once, and their reports would delay those of further victims.
 // So a session first asks its provider for the members' notices that its view shows no further violation (journal/violation-notices.md).
 
-// ViolationQueryTimeout fits into reportDeadlineMargin, so a provider that holds the query moves no deadline of a report.
-const ViolationQueryTimeout = reportDeadlineMargin
+// ViolationQueryTimeout is for how long a provider can hold the query, which moves no deadline of a report.
+const ViolationQueryTimeout = 750 * time.Millisecond
 
 // ViolationQuery asks the provider for the notices of View, on protocol.RouteRelayViolation.
 type ViolationQuery struct {

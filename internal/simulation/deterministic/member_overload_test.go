@@ -20,3 +20,11 @@ func TestSessionsOutlastOverloadedMembers(t *testing.T) {
 		}
 	}
 }
+
+// The provider holds the query for notices, the first member is silent, and the read ends just before a block.
+func TestSecondReportLeavesTimeForItsEvidence(t *testing.T) {
+	t.Parallel()
+	if result := Run(3012117, Options{}); result.Violation != nil {
+		t.Error(result.Violation)
+	}
+}

@@ -68,7 +68,7 @@ test("a provider that holds the query for notices moves no deadline, and a third
     await sleep(8200);
     assert.deepEqual(
       listRequests("/v1/report").map(({ time }) => time),
-      [750, 3500],
+      [750, 3350],
     );
     await stop();
   }));

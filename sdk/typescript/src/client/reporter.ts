@@ -19,7 +19,7 @@ const REQUIRED_ATTEMPT_TIMEOUT_MS = 2750;
  * The first f members that get a view share one timeout and this margin, from when the view is due.
  * So neither they nor earlier reports can keep it from an honest member until its page is closed.
  */
-const DEADLINE_MARGIN_MS = 750;
+const DEADLINE_MARGIN_MS = 600;
 /** Applies even after that deadline. */
 const MIN_ATTEMPT_MS = 500;
 /** An overloaded member gets the report again after one to two such delays, while the timeout lasts. */
@@ -33,7 +33,8 @@ const MAX_REPEAT_DELAY_MS = 4000;
 const OVERLOAD_DELAY_MS = 2000;
 /** The provider is asked so long before such an attempt, because its answer saves a dial. */
 const OVERLOAD_PROBE_MS = 600;
-/** A query for violation notices is late after DEADLINE_MARGIN_MS, and ends after this. A late answer still saves a handshake. */
+/** A query for violation notices is late after the first of these, and ends after the second. A late answer still saves a handshake. */
+const NOTICE_LATE_MS = 750;
 const NOTICE_TIMEOUT_MS = 1000;
 /** Bounds an attempt, unless the previous one has failed. It then has the receipts of one full report. */
 const MAX_ATTEMPT_RECEIPTS = 4 * MAX_UPLOADED_RECEIPTS;
@@ -208,7 +209,7 @@ export class Reporter {
       this.#startAttempt();
     };
     [this.#attempt, this.#markLate] = [attempt, end];
-    this.#setLateTime(Math.min(performance.now() + DEADLINE_MARGIN_MS, ...attempt.map(({ relayUntil }) => relayUntil)));
+    this.#setLateTime(Math.min(performance.now() + NOTICE_LATE_MS, ...attempt.map(({ relayUntil }) => relayUntil)));
     this.listener.onAttemptStart();
     runDetached(this.#queryNotices(attempt).then(end));
   }
