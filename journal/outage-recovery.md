@@ -2,7 +2,7 @@
 
 **Found by** the runs with 108,000 independent clients in [the time budget](time-budget-connections.md). After 12 s without any node they had not recovered in 33 s, with 300,000 refused dials a second and the validators at 99%. In a withholding, the validators reached 97% once the statuses had expired.
 
-**Method.** 2,531 sessions and three edges on one machine, with a build that counts each dial by role and route. The edges had 42% of a core, the aggregators 50% and the validators 20%. The machine's load average was 130 to 600, so counts compare better than times. No figure here is of separate machines.
+**Method.** 2,531 sessions and three edges on one machine, with a build that counts each dial by role and route. The edges had 42% of a core, the aggregators 50% and the validators 20%. The machine's load average was 130 to 600, so counts compare better than times. Only [one section](#at-full-size) has figures of separate machines.
 
 ## An outage of every node
 
@@ -65,6 +65,18 @@ Three throttled edges recovered from a pause within about 3 s with the old code,
 
 **Cost.** A client that leaves a dead node, or has no stored state, waits that long at a busy one.
 
+## At full size
+
+One run with 108,000 clients on a fast cluster, at `30674694`. The times are until half, 90% and all of the load processes had recovered.
+
+| Case | Before | After | Target |
+| --- | --- | --- | --- |
+| The edges pause for 4 s | 7; 8; 9 s | 6; 7; 7 s | 6 s; 8 s |
+| No node runs for 12 s | 21 s; over 33 s | 11; 13; 17 s | 12 s; 20 s |
+
+Refused dials still kept the load machines at 85 to 95%, and the validators were at 93 to 97% for 9 s after their start. That build had no counters. On one machine, the dials to restarted validators are one relay for each search and one post for each closing session.
+A new session still dials about 20 nodes in its first call of an outage, because it must find a successor in that call if every node that it knows was replaced.
+
 ## What stays open, and why
 
 In each case the client sees the same bytes as in another, in which it must act at once.
@@ -76,7 +88,7 @@ In each case the client sees the same bytes as in another, in which it must act 
 | An edge hangs, which costs a command 3 s. A node is cut off from the auditors, which costs 4 s or more | A queued handshake, and an outage of all, in which every new session would dial again | `TestFirstCallLeavesABusyServerWithinTwoSeconds` |
 | Most validators pause or are down, and each new session dials all | A provider and replaced members that withhold the status. The failed check counts, so the session must see the silence itself | `TestPauseOfTheValidatorsSendsNoNewSessionToAQuorum` |
 
-After a restart every session still needs a full handshake, which takes 13 s at Woodvale's size. Ticket keys that outlast the process would weaken forward secrecy. Sessions that close during the restart still post to one validator.
+After a restart every session still needs a full handshake. Ticket keys that outlast the process would weaken forward secrecy. Sessions that close during the restart still post to one validator.
 
 ## Tests
 
