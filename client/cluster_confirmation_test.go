@@ -119,9 +119,15 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return answer, nil
 		}),
+		protocol.RouteMemberRead: func([]byte) ([]byte, error) {
+			return nil, protocol.Errorf(protocol.CodeNotFound, "the node answers no read without the provider")
+		},
 		protocol.RouteForce: handleMessage(func(request *protocol.ForceRequest) (wire.Message, error) {
 			if node.keyState == nil {
 				return nil, protocol.Errorf(protocol.CodeNotFound, "the node enforces no deletion")
+			}
+			if request.Deletion != nil {
+				node.forcedOperationID = request.Deletion.OperationID
 			}
 			response := &protocol.ForceResponse{KeyState: *node.keyState, IsAcknowledged: request.Deletion != nil}
 			cosigners, _ := m.findCosigners()

@@ -59,8 +59,9 @@ type mockNode struct {
 	epoch, configurationSequence uint64
 	attestations                 []*protocol.Attestation
 	uploads                      []protocol.Observation
-	// keyState, if set, answers each protocol.ForceRequest.
-	keyState *protocol.KeyState
+	// keyState, if set, answers each protocol.ForceRequest. forcedOperationID is that of the latest offer.
+	keyState          *protocol.KeyState
+	forcedOperationID protocol.OperationID
 }
 
 func must[T any](value T, err error) T {

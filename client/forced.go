@@ -15,8 +15,8 @@ import (
 const (
 	// A round's timeout doubles between these bounds while no quorum responds. It ignores the estimate of a round trip, which the provider controls.
 	minForceRoundTimeout, maxForceRoundTimeout = 4 * time.Second, 16 * time.Second
-	// lateMemberTimeout bounds a round once a quorum has responded.
-	lateMemberTimeout = time.Second
+	// lateMemberTimeout bounds a round once a quorum has responded. A query without a caller gets at least detachedQueryTimeout in all.
+	lateMemberTimeout, detachedQueryTimeout = time.Second, 2750 * time.Millisecond
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
 )
@@ -70,28 +70,19 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 		defer cancel()
 		lookUp(ctx)
 	}
-	// Before it signs a copy, the outbox needs to know whether it does so as the owner. A lookup after a query would age its answer.
-	checkOwnership := sync.OnceFunc(func() {
-		runLookup(c.network.getLookupTimeout(), func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
-	})
-	if round.Copy == nil {
-		go checkOwnership()
-	}
 	c.network.status.prefetch(&c.affinity)
 	candidates := log.status.Load().ListCosigners()
 	cosigners := candidates[failureCount%len(candidates)]
 	answer := outbox.ForceAnswered{
 		Deletion: round.Deletion, Quorum: cosigners.Group.Quorum(), VersionSkip: protocol.SelectForcedVersion(0, rand.New(rand.NewChaCha8(protocol.GenerateHash()))),
 	}
-	request := round.NewRequest(log.ID, protocol.GenerateHash())
-	answer.Responses = c.network.askMembers(cosigners, request, roundTimeout, func(responses []protocol.ForceResponse) bool {
-		return round.IsDecided(responses, answer.Quorum)
-	})
+	answer.Responses = c.network.askMembers(cosigners, &round, round.NewRequest(log.ID, protocol.GenerateHash()), roundTimeout)
 	hasFailed := len(answer.Responses) < answer.Quorum
 	if hasFailed {
 		runLookup(c.network.roundTrip.ExtendTimeout(LookupTimeout), c.network.status.checkAfterFailure)
-	} else if !round.NeedsNoSignature(answer.Responses, answer.Quorum) {
-		checkOwnership()
+	} else if !round.IsDetached && !round.NeedsNoSignature(answer.Responses, answer.Quorum) {
+		// The outbox may sign a copy, and needs to know whether it does so as the owner. The entry of a deletion without a caller says that.
+		runLookup(c.network.getLookupTimeout(), func(ctx context.Context) { c.checkOwnershipAtMembers(ctx) })
 	}
 	var isClosed bool
 	c.changeOutbox(func(o *outboxDriver) {
@@ -108,8 +99,8 @@ func (c *Client) runForceRound(log *auditedLog, round outbox.ForceRound, failure
 	}
 }
 
-// askMembers returns the verified responses that arrive before isDecided accepts them, or within timeout.
-func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.ForceRequest, timeout time.Duration, isDecided func([]protocol.ForceResponse) bool) (responses []protocol.ForceResponse) {
+// askMembers returns the verified responses that arrive before they decide round, or within timeout.
+func (n *Network) askMembers(cosigners *protocol.Cosigners, round *outbox.ForceRound, request *protocol.ForceRequest, timeout time.Duration) (responses []protocol.ForceResponse) {
 	members, err := n.getNodes(cosigners.Group)
 	if err != nil {
 		return nil
@@ -129,6 +120,10 @@ func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.Fo
 	}
 	go func() { calls.Wait(); cancel() }()
 	var lateTimeout <-chan time.Time
+	minEndAt := time.Now()
+	if round.IsDetached && round.Copy == nil {
+		minEndAt = minEndAt.Add(detachedQueryTimeout)
+	}
 	for range members {
 		select {
 		case <-lateTimeout:
@@ -137,10 +132,10 @@ func (n *Network) askMembers(cosigners *protocol.Cosigners, request *protocol.Fo
 			if response == nil {
 				continue
 			}
-			if responses = append(responses, *response); isDecided(responses) {
+			if responses = append(responses, *response); round.IsDecided(responses, cosigners.Group.Quorum()) {
 				return responses
 			} else if len(responses) == cosigners.Group.Quorum() {
-				lateTimeout = time.After(lateMemberTimeout)
+				lateTimeout = time.After(max(lateMemberTimeout, time.Until(minEndAt)))
 			}
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -50,4 +51,32 @@ func TestDeletionIsForcedWithASlowQuorumAndAShortRoundTrip(t *testing.T) {
 	}), members[2])
 	_, err := f.newClient(client.Options{Publisher: "alice"}).Delete(f.ctx, "alice/key")
 	expectError(t, err, client.ErrDeletionForced)
+}
+
+// That lookup would make the answer of the members too old for an offer.
+func TestStoredDeletionIsForcedWithoutALookupOfTheOwnerPolicies(t *testing.T) {
+	f := newFixture(t)
+	servers, members := f.startForcingLog(time.Millisecond, 1, 1, 1, 1)
+	store := client.NewMemoryStore()
+	c := f.newClient(client.Options{Store: store, Publisher: "alice"}) // It needs no lookup.
+	f.put(c, "alice/key", "first")
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	f.intercept(onRoute(protocol.RouteWrite, func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+		cancel()
+		return stallCall(ctx, route, answer)
+	}), servers...)
+	f.intercept(onRoute(protocol.RouteForce, failWith(protocol.CodeForbidden)), members...)
+	deletion, err := c.Delete(ctx, "alice/key")
+	expectError(t, err, client.ErrUnknownOutcome)
+	f.restartProcess()
+	f.intercept(nil, members...)
+	f.newClient(client.Options{Store: store})
+	testutil.WaitUntil(t, time.Minute, "the members hold the deletion", func() (hasCopy bool) {
+		f.change(func() { hasCopy = members[0].forcedOperationID == deletion.OperationID })
+		return hasCopy
+	})
+	f.change(func() {
+		expectEqual(t, "read count", members[0].callCounts[protocol.RouteMemberRead]+members[1].callCounts[protocol.RouteMemberRead], 0)
+	})
 }

@@ -71,7 +71,7 @@
 //     earlier deletion of the key is forced and its caller waits, a later one gets no copy.
 //  12. At most once. All copies of a deletion have one version, until a confirmed log shows that none can apply. The limit passes no version that
 //     an ordinary signature may hold, and the ordinary version stays between the two. A conditional deletion's copy skips no version. Without a
-//     caller, a copy is signed or offered only directly after the members have shown a version that the call knew, or an earlier write of the
+//     caller, a copy is signed or offered only directly after 2f+1 members have shown a version that the call knew, or an earlier write of the
 //     client. One without a limit is also offered over a tombstone, and while the caller of a later unconditional write waits.
 //  13. Order. The commit of a first copy keeps the key's earlier writes from getting another version, and its earlier unsigned calls fail.
 //     That of a conditional deletion also stops the pending writes above the expected version, so the log decides which of them has the next one.

@@ -43,6 +43,23 @@ func (a *memberAnswer) showsEarlierWrite(version uint64) bool {
 		countResponses(a.Responses, func(r *protocol.ForceResponse) bool { return r.HasOperation && r.Version == version }) > a.Quorum/2
 }
 
+// selectVersionBound returns the lowest version that 2f+1 claims do not exceed. Each confirmed write is in one of those that is honest.
+func (a *memberAnswer) selectVersionBound() uint64 {
+	versions := make([]uint64, len(a.Responses))
+	for index := range versions {
+		versions[index] = a.Responses[index].Version
+	}
+	slices.Sort(versions)
+	return versions[a.Quorum-1]
+}
+
+// excludesUnknownWrite reports whether 2f+1 members show at most knownVersion, or the client's own earlier write. No other write was then confirmed before the round.
+func (a *memberAnswer) excludesUnknownWrite(knownVersion uint64) bool {
+	return countResponses(a.Responses, func(r *protocol.ForceResponse) bool {
+		return r.Version <= knownVersion || (a.round.OperationID != a.round.Deletion && r.Version == a.round.Version && r.HasOperation)
+	}) >= a.Quorum
+}
+
 // hasUnlimitedCopy reports whether the write has a copy that replaces any record below its version.
 func (r *Record) hasUnlimitedCopy() bool {
 	return r.ForcedCopy != nil && r.ForcedCopy.MaxChainStart == 0
@@ -75,7 +92,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	state, previous := answer.selectKeyState(), f.getCopy()
 	isOffered := previous != nil && answer.round.Copy != nil && *answer.round.Copy == *previous
 	isNewlyAcknowledged := isOffered && !f.isAcknowledged && answer.round.isAcknowledged(answer.Responses, answer.Quorum)
-	f.claimedVersion, f.isAcknowledged = state.Version, f.isAcknowledged || isNewlyAcknowledged
+	f.claimedVersion, f.isAcknowledged = answer.selectVersionBound(), f.isAcknowledged || isNewlyAcknowledged
 	switch {
 	case previous != nil && state.Version >= previous.Version: // Only a confirmed read can tell whether the copy holds that version.
 		f.isIdle, f.queue.retryAt, o.searchBackoff.retryAt = true, 0, 0
@@ -229,7 +246,10 @@ func mayReplaceAfterCall(f *forcing, state *protocol.KeyState, answer *memberAns
 	} else if own.Write.Binding.Nonce != state.WriteNonce { // A successor may have given a known version to another write.
 		return false
 	}
-	return state.Version <= knownVersion || answer.showsEarlierWrite(state.Version)
+	if answer.showsEarlierWrite(state.Version) {
+		knownVersion = max(knownVersion, state.Version)
+	}
+	return answer.excludesUnknownWrite(knownVersion)
 }
 
 // hasLaterOverwrite reports whether the caller of a later unconditional write of the key waits.

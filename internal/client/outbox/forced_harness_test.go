@@ -17,6 +17,8 @@ type forcingHarness struct {
 	areMembersDown bool
 	// keepsVoidCopies acknowledges a copy that has been offered before, as members do while no head is confirmed.
 	keepsVoidCopies bool
+	// editResponses, if set, replaces the members' responses.
+	editResponses func([]protocol.ForceResponse) []protocol.ForceResponse
 }
 
 // newForcingHarness has a log of entry format 2, in which the client has written version 1 of "key".
@@ -85,6 +87,9 @@ func (h *forcingHarness) answerRound(round outbox.ForceRound) {
 		if answer.Responses = slices.Repeat([]protocol.ForceResponse{response}, 4); round.Copy != nil {
 			h.offered = append(h.offered, *round.Copy)
 		}
+	}
+	if h.editResponses != nil {
+		answer.Responses = h.editResponses(answer.Responses)
 	}
 	h.handle(answer)
 }

@@ -392,6 +392,30 @@ func TestCopyIsNotOfferedOnTheAnswerOfALongRound(t *testing.T) {
 	}
 }
 
+// One member lies and one lags, so only one of the three claims has the confirmed write.
+func TestCopyIsNotOfferedOverAWriteThatOneClaimShows(t *testing.T) {
+	for _, value := range []string{"kept", "later"} {
+		h := newForcingHarness(t)
+		if h.isBlocked = true; value == "kept" {
+			h.put("key", value)
+		}
+		call := h.submit(h.newPut("key", "deleted"))
+		h.poll(call)
+		h.handle(outbox.RequestFailed{Call: call, Err: errTimeout, IsRetryable: true})
+		if h.endCall(call); value == "kept" {
+			h.replayReceived()
+		} else {
+			h.writeAsOtherClient("key", value)
+		}
+		h.editResponses = func(responses []protocol.ForceResponse) []protocol.ForceResponse {
+			old := protocol.ForceResponse{KeyState: protocol.KeyState{Version: 1, WriteNonce: format2Nonce}}
+			return []protocol.ForceResponse{old, old, responses[0]}
+		}
+		h.forceFor(time.Minute)
+		h.expectEqual("a copy is offered", len(h.offered) > 0, value == "kept")
+	}
+}
+
 func TestDeletionWithoutACallerIsForcedAtSlowMembers(t *testing.T) {
 	testutil.RequireNoError(t, checkForcingAtSlowMembers(t, 2750*time.Millisecond))
 }

@@ -27,7 +27,7 @@ type forcing struct {
 	commitCount uint64
 	// remainingRounds counts down while the caller waits only for the forcing.
 	remainingRounds int
-	// claimedVersion is the key's version in the latest answer.
+	// claimedVersion bounds the key's version in the latest answer.
 	claimedVersion uint64
 	// mayOffer says that the latest answer permits the copy, and that no timer has run since.
 	mayOffer bool
@@ -203,6 +203,7 @@ func compareForcings(a, b *forcing) int {
 func (o *Outbox) startRound(f *forcing) {
 	round := ForceRound{Deletion: f.operationID, Key: f.queue.key, OperationID: f.operationID}
 	if own := f.write; own != nil {
+		round.IsDetached = own.task == nil
 		// Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
 		if own.task != nil || (f.mayOffer && o.now-f.retryAt <= o.config.MaxOfferAge && o.now-f.startedAt <= o.config.MaxQueryAge && o.suspendedAt <= f.startedAt) {
 			round.Copy = own.ForcedCopy

@@ -116,13 +116,12 @@ func (m *model) startRound(round outbox.ForceRound) {
 		// A small skip lets ordinary writes reach the version of a copy.
 		answer := outbox.ForceAnswered{Deletion: round.Deletion, Quorum: modelQuorum, VersionSkip: m.limits.MinVersionSkip + m.random.Uint64N(8)}
 		shownVersion, isTombstone := m.getVersion(round.Key), m.getRecord(round.Key) != nil && m.getRecord(round.Key).Tombstone
-		highestVersion := shownVersion
 		if generation == m.generation {
-			answer.Responses, shownVersion = m.answerRound(&round)
+			answer.Responses = m.answerRound(&round)
 		}
 		m.rounds = append(m.rounds, func() {
 			m.tracef("the members answer %d about version %d: %+v", deletion.number, round.Version, listKeyVersions(answer.Responses))
-			if deletion.shownVersion, deletion.highestShownVersion = shownVersion, highestVersion; m.isRunning(deletion) {
+			if deletion.shownVersion = shownVersion; m.isRunning(deletion) {
 				for _, follower := range m.operations[deletion.number:] { // The later writes replace the deletion, whatever that replaces.
 					if follower.Key == round.Key {
 						follower.lastVersion = m.getVersion(round.Key)
@@ -142,15 +141,12 @@ func listKeyVersions(responses []protocol.ForceResponse) (versions []uint64) {
 	return versions
 }
 
-// answerRound also returns the lowest version of the key in an honest response.
-func (m *model) answerRound(round *outbox.ForceRound) (responses []protocol.ForceResponse, lowestVersion uint64) {
-	lowestVersion = m.getVersion(round.Key)
+func (m *model) answerRound(round *outbox.ForceRound) (responses []protocol.ForceResponse) {
 	for member := range 4 {
 		written := m.log[round.Key]
 		// Each member of a successor starts with its initial state.
 		if member == 1 && uint64(len(written)) > m.prunedVersions[round.Key] && m.drawFault(m.loss, 4) {
 			written = written[:written[len(written)-1].GetPreviousVersion()]
-			lowestVersion = uint64(len(written))
 		}
 		response := m.answerAsMember(round, written)
 		if member == 0 && m.drawFault(m.forgery, 2) {
@@ -165,7 +161,7 @@ func (m *model) answerRound(round *outbox.ForceRound) (responses []protocol.Forc
 	if round.Copy != nil && m.isCopyValid(round.Copy, m.getRecord(round.Key)) && len(responses) >= modelQuorum && !slices.Contains(m.heldCopies, *round.Copy) {
 		m.heldCopies = append(m.heldCopies, *round.Copy)
 	}
-	return responses, lowestVersion
+	return responses
 }
 
 func (m *model) answerAsMember(round *outbox.ForceRound, written []protocol.Write) (response protocol.ForceResponse) {
@@ -208,10 +204,6 @@ func (m *model) checkOffer(deletion *operation, forced *protocol.Write) {
 		return
 	}
 	shown := &m.log[deletion.Key][deletion.shownVersion-1]
-	// The client's own write has replaced the record that a lagging member shows.
-	if latest := &m.log[deletion.Key][min(deletion.highestShownVersion, m.getVersion(deletion.Key))-1]; latest.IsForced && m.findOperation(latest.OperationID) != nil {
-		shown = latest
-	}
 	isHarmless := forced.MaxChainStart == 0 && (shown.Tombstone || deletion.wasRecordExpendable)
 	m.requiref(shown.Version <= deletion.lastVersion || m.findOperation(shown.OperationID) != nil || isHarmless || !m.isCopyValid(forced, shown),
 		"the copy of %d is offered over version %d, which another client wrote after its call", deletion.number, shown.Version)

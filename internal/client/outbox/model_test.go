@@ -153,10 +153,10 @@ type operation struct {
 	isConfirmed bool
 	// lowestRestoredVersion is the lowest version that it may hold if the store of the latest restart is a backup, or 0.
 	lowestRestoredVersion uint64
-	// shownVersion is the lowest version that an honest member showed in the latest answer about it. wasRecordExpendable
+	// shownVersion is the key's version when the members last answered about it. wasRecordExpendable
 	// says that the record was then a tombstone, or that the caller of a later unconditional write was waiting.
-	shownVersion, highestShownVersion uint64
-	wasRecordExpendable               bool
+	shownVersion        uint64
+	wasRecordExpendable bool
 	// precedesCopy says that a later deletion of its key has had a forced copy.
 	precedesCopy bool
 	// hadCopy says that the deletion itself has had one.

@@ -224,6 +224,7 @@ var tracedTests = []func(*testing.T){
 	TestCopyIsNotOfferedOverAWriteThatFollowedItsCall,
 	TestCopyIsNotOfferedOnTheAnswerOfALongRound,
 	TestDeletionWithoutACallerIsForcedAtSlowMembers,
+	TestCopyIsNotOfferedOverAWriteThatOneClaimShows,
 	TestRestoredBackupDoesNotDeleteTwice,
 	TestPutWaitsForTheOutcomeOfACopy,
 	TestSignedPutIsNotSentWhileACopyCouldReplaceIt,

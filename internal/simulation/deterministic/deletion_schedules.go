@@ -283,9 +283,8 @@ func (r *writer) checkOffer(forced *protocol.Write) {
 	}) {
 		w.failf(Saved, "%s offers a copy that its store lacks", r.client.name)
 	}
-	// A faulty or a lagging member lets the client take an earlier record for the current one.
 	record, sinceMillis := w.cluster.deleter.updateStableRecord()
-	if record == nil || record.Tombstone || w.byzantine != nil || !w.plan.isFaultFree() || w.nowMillis < sinceMillis+maxOfferDelayMillis {
+	if record == nil || record.Tombstone || w.plan.hasFault(faultAggregatorDisk) || w.nowMillis < sinceMillis+maxOfferDelayMillis {
 		return
 	}
 	isExpendable := forced.MaxChainStart == 0 && slices.ContainsFunc(r.mutations, func(own *mutation) bool {

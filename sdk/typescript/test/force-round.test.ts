@@ -12,10 +12,11 @@ import { FORMAT_2_NONCE_FLAG } from "../src/protocol/write.js";
 import { Model } from "./outbox-model.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
-for (const [versions, maxDurationMs] of [
-  [[1, 1, 1], 100],
-  [[2, 1, 2], 100],
-  [[1, 2, 1], 1100],
+for (const [versions, maxDurationMs, isDetached] of [
+  [[1, 1, 1], 100, true],
+  [[2, 1, 2], 100, false],
+  [[1, 2, 1], 1100, false],
+  [[1, 2, 1], 2850, true],
 ] as const) {
   test(`a query with the claims ${versions.join()} and a silent member ends within ${maxDurationMs} ms`, (context) =>
     runInVirtualTime(context, async () => {
@@ -34,10 +35,10 @@ for (const [versions, maxDurationMs] of [
         listConfigurations: () => [{ sequence: 0, aggregatorGroups: [[...versions.map((version) => ({ version })), {}]] }],
       } as unknown as Network;
       const [operationId, startedAt] = [ZERO_HASH.slice(32), Date.now()];
-      const round = { deletionId: operationId, logId: ZERO_HASH, key: "demo/a", version: 0, operationId };
+      const round = { deletionId: operationId, logId: ZERO_HASH, key: "demo/a", version: 0, operationId, isDetached };
       assert.equal((await askMembers(network, new Scope(), round, 0, 4000)).claims.length, 3);
       assert.ok(Date.now() - startedAt <= maxDurationMs, `the round has taken ${Date.now() - startedAt} ms`);
-      assert.ok(maxDurationMs < 1000 || Date.now() - startedAt >= 1000, "the round has not waited for the fourth member");
+      assert.ok(Date.now() - startedAt >= maxDurationMs - 100, "the round has not waited for the fourth member");
     }));
 }
 

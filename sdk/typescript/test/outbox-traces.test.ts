@@ -231,6 +231,7 @@ function parseEffects(effects: GoStruct) {
         round.getNumber("version"),
         round.getText("operationId", 16),
         findWrite(round, "copy"),
+        round.hasField("isDetached"),
       ]),
     isDone: effects.hasField("isDone"),
     wakeAt: effects.getNumber("wakeAt"),
@@ -411,7 +412,14 @@ class TraceDriver {
         return {
           isDone,
           wakeAt,
-          rounds: rounds.map((round) => [round.deletionId, round.key, round.version, round.operationId, round.offeredCopy]),
+          rounds: rounds.map((round) => [
+            round.deletionId,
+            round.key,
+            round.version,
+            round.operationId,
+            round.offeredCopy,
+            !!round.isDetached,
+          ]),
         };
       }
       case "ForceAnswered":

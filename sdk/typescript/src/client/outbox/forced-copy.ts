@@ -30,6 +30,8 @@ export interface MemberAnswer {
 interface MemberState extends Omit<MemberClaim, "hasOperation" | "isAcknowledged"> {
   /** Says that the record of `version` is the client's own earlier write, about which the round has asked. */
   hasEarlierWrite: boolean;
+  /** The lowest version that 2f + 1 claims do not exceed, unless they show that write. Each confirmed write is in one of those that is honest. */
+  unknownVersionBound: number;
   /** The version about which the round has asked, if another write than the deletion holds it for good, which only the answer to an offer tells. Otherwise 0. */
   passedVersion: number;
 }
@@ -50,11 +52,23 @@ function selectState(round: ForceRound, { claims, quorum }: MemberAnswer): Membe
     writeNonce: selectClaim((claim) => claim.writeNonce),
     isTombstone: claims.filter((claim) => claim.isTombstone).length >= quorum,
     hasEarlierWrite: !isOwnQuery && round.version === version && holderCount > quorum >> 1,
+    unknownVersionBound: selectVersionBound(
+      claims.map((claim) => (!isOwnQuery && claim.version === round.version && claim.hasOperation ? 0 : claim.version)),
+      quorum,
+    ),
     passedVersion:
       isOwnQuery && round.offeredCopy && selectClaim((claim) => (claim.hasOperation ? 0 : claim.version)) >= round.version
         ? round.version
         : 0,
   };
+}
+
+/** Returns the lowest of `versions` that `quorum` of them do not exceed. */
+function selectVersionBound(versions: number[], quorum: number): number {
+  return getElement(
+    versions.sort((first, second) => first - second),
+    quorum - 1,
+  );
 }
 
 /** Reports whether `quorum` members hold `copy`, or have its version. */
@@ -93,7 +107,10 @@ export function recordMemberAnswer(outbox: Outbox, forcing: Forcing, round: Forc
   const previous = own?.forcedCopy;
   const isOffered = previous && round.offeredCopy && isSameWrite(round.offeredCopy, previous);
   const isNewlyAcknowledged = isOffered && !forcing.isAcknowledged && isAcknowledged(previous, answer.claims, answer.quorum);
-  forcing.claimedVersion = state.version;
+  forcing.claimedVersion = selectVersionBound(
+    answer.claims.map((claim) => claim.version),
+    answer.quorum,
+  );
   forcing.isAcknowledged ||= isNewlyAcknowledged;
   // Only a confirmed read can tell whether the copy holds that version.
   if (previous && state.version >= previous.version)
@@ -199,7 +216,7 @@ function mayReplaceAfterCall(own: OwnWrite, queue: KeyQueue, state: MemberState)
     if (hasUnlimitedCopy(own) && (state.isTombstone || hasLaterOverwrite(own, queue))) return true;
     knownVersion = Math.max(knownVersion, (own.forcedCopy.maxChainStart ?? 0) - 1);
   } else if (own.write.binding?.nonce !== state.writeNonce) return false; // A successor may have given a known version to another write.
-  return state.version <= knownVersion || state.hasEarlierWrite;
+  return state.unknownVersionBound <= Math.max(knownVersion, state.hasEarlierWrite ? state.version : 0);
 }
 
 /** Reports whether the caller of an unconditional write after `own` waits. */

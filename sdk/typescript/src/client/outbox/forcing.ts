@@ -20,6 +20,8 @@ export interface ForceRound {
   operationId: Hex;
   /** The copy that the members are to enforce. The driver sends it only after the commit of the event. */
   offeredCopy?: Write | undefined;
+  /** Says that no caller waits. A query then needs 2f + 1 claims without an unknown write, so it waits for a late member for as long as `maxQueryAgeMs` allows. */
+  isDetached?: boolean;
 }
 
 /** The progress of one deletion at the members. It is not stored, and no rule of safety depends on its survival. `retryAt` is the start of its next round. */
@@ -34,7 +36,7 @@ export interface Forcing extends Backoff {
   startedAt?: number;
   /** Counts down while the caller waits only for the forcing. */
   remainingRounds: number;
-  /** The key's version in the latest answer. */
+  /** Bounds the key's version in the latest answer. */
   claimedVersion: number;
   /** Says that the latest answer permits the copy, and that no timer has run since. */
   mayOffer?: boolean;
@@ -176,6 +178,7 @@ function startRound(outbox: Outbox, forcing: Forcing): ForceRound {
   const { ownWrite: own, operationId, retryAt, startedAt = 0 } = forcing;
   const round: ForceRound = { deletionId: operationId, logId: outbox.logId, key: forcing.keyQueue.key, version: 0, operationId };
   if (own) {
+    round.isDetached = !own.waitingTask;
     // Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
     const isAnswerFresh =
       outbox.now - retryAt <= outbox.maxOfferAgeMs &&
