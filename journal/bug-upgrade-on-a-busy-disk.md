@@ -11,7 +11,7 @@
 
 So the upgrade adds nothing, and a slow disk explains a pause of that length. A start waits for its syncs one after the other: 27 on an aggregator and 35 on a server before they listen, and then those of an election and a first cosignature.
 
-**Fix, in part.** 16 of the server's syncs filled the first segment of its Raft log in steps of 1 MiB. The steps protect the log's own syncs, of which there are none at a start, so that segment is now synced once.
+**Fix, in part.** 16 of the server's syncs filled the first segment of its Raft log in steps of 1 MiB. The steps protect the log's own syncs, of which there are none at a start, so that segment is now synced once. A server then listened after 4.2 s instead of 7.1. The first put came after 9.4 and 13.6 s, so one run each shows no gain for the whole cluster.
 
 **Remaining.** Half of the others are Pebble's, and the rest make the tail of each log durable before the node vouches for it. All nodes restart together in an upgrade, so it takes about 50 times the disk's sync time.
 
