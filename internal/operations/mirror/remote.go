@@ -36,6 +36,8 @@ type Remote struct {
 	call              func(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error
 
 	view wait.Value[*LedgerView]
+	// pauseCount is the number of running calls during which the ledger is not followed.
+	pauseCount wait.Value[int]
 
 	mutex   sync.Mutex // guards the fields below
 	clients map[protocol.Endpoint]*transport.Client
@@ -54,7 +56,12 @@ func Connect(ctx context.Context, genesis *protocol.Genesis, endpointOverrides m
 	var follower sync.WaitGroup
 	ctx, failConnect := context.WithCancelCause(ctx)
 	defer failConnect(nil)
-	follower.Go(func() { failConnect(r.Ledger.FollowStates(followCtx, r.applyUpdate)) })
+	follower.Go(func() {
+		failConnect(r.Ledger.FollowStates(followCtx, func(update rpc.Update) {
+			r.applyUpdate(update)
+			r.waitWhilePaused(followCtx)
+		}))
+	})
 	r.stop = func() { cancel(); follower.Wait() }
 
 	ctx, cancelWait := context.WithTimeoutCause(ctx, ledgerTimeout, fmt.Errorf("the validators did not answer within %s", ledgerTimeout))
@@ -83,6 +90,24 @@ func (r *Remote) applyUpdate(update rpc.Update) {
 		return // a state of another format version; Connect times out
 	}
 	r.view.Store(&LedgerView{update.Tip.Header.Height, update.Final.Header.Height, tip, final})
+}
+
+// waitWhilePaused blocks the follower, which then sends no further request to the validators.
+func (r *Remote) waitWhilePaused(ctx context.Context) {
+	_, _ = r.pauseCount.Until(ctx, func(count int) bool { return count == 0 }) // The follower returns the error of ctx.
+}
+
+// PauseLedgerDuringListings stops following the ledger while a page of records is downloaded, because on a slow link the
+// validators' responses would take the bandwidth that a listing needs. It suits a caller that needs only the listing. Call it first.
+func (r *Remote) PauseLedgerDuringListings() {
+	call := r.call
+	r.call = func(ctx context.Context, endpoint protocol.Endpoint, route string, request, response wire.Message) error {
+		if route == protocol.RouteRecords || route == protocol.RouteRecordsAt {
+			r.pauseCount.Update(func(count *int) { *count++ })
+			defer r.pauseCount.Update(func(count *int) { *count-- })
+		}
+		return call(ctx, endpoint, route, request, response)
+	}
 }
 
 // GetFinalState returns the latest final contract state.

@@ -71,6 +71,7 @@ func newRecord(write *protocol.Write) record {
 // was the latest one at asOf. The output appears only after the whole state is verified.
 func Export(ctx context.Context, remote *mirror.Remote, asOf time.Time, options ExportOptions) (*Manifest, error) {
 	return runExport(ctx, options, func(scratchDirectory string, write func(State) error) error {
+		remote.PauseLedgerDuringListings()
 		log := remote.GetFinalState().LatestLog()
 		store, err := mirror.OpenStore(scratchDirectory, protocol.NewLog(log.Descriptor(), nil))
 		if err != nil {
