@@ -26,4 +26,4 @@ As after any restore, the new cluster signs nothing until its log contains those
 **Remaining.** The refusal names the old voters or a migration with `signs_unconfirmed`, for a backup that was taken during a change of the membership, and if the configured voters are again the cluster's first ones.
 The simulator never removes a replica for good, so it does not run this rule.
 
-**Tests.** `TestVoterRecoversAfterMostVotersOfItsBackupWereReplaced`, `TestOnlyOneStoreStartsAClusterAndOnlyWithoutRisk`, and `replace_2_servers` in `TestRestoreAfterProcedure`.
+**Tests.** `TestVoterRecoversAfterMostVotersOfItsBackupWereReplaced`, `TestOnlyOneStoreStartsAClusterAndOnlyWithoutRisk`, and `replace_2_servers` in `TestRestoreAfterProcedure`. `TestBackupFromDuringAReplacementRecoversWithoutItsVoters` is the expected failure.

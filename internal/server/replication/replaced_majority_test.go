@@ -54,11 +54,7 @@ func TestOnlyOneStoreStartsAClusterAndOnlyWithoutRisk(t *testing.T) {
 			peer.setApplied(restored.applied)
 			peer.recovery.audit.LogSize, peer.state.IsRecovering = 0, false
 		}, false},
-		"unapplied change": {func(restored, _ *recoveringCore) {
-			last := &restored.state.Last
-			last.Index++
-			storeAppend(t, restored.config.Log, Append{Entries: []*raftpb.Entry{{Term: new(last.Term), Index: new(last.Index), Type: raftpb.EntryConfChange.Enum()}}})
-		}, false},
+		"unapplied change": {func(restored, _ *recoveringCore) { restored.appendMembershipChange() }, false},
 	} {
 		configured, audit := Membership{Version: 2, Voters: makeKeys("amn")}, AuditState{HoldsSignedEntries: true, LogSize: 50}
 		restored, peer := newRestoredCore(t, 'a', 2, 5, configured, audit), newRestoredCore(t, 'm', 2, 0, configured, audit)
@@ -69,4 +65,21 @@ func TestOnlyOneStoreStartsAClusterAndOnlyWithoutRisk(t *testing.T) {
 			t.Errorf("%s: the ClusterID is %x, the voters are %s and the refusal is %q", name, status.ClusterID, status.Membership.Voters, status.RecoveryRefusal)
 		}
 	}
+}
+
+func (c *recoveringCore) appendMembershipChange() {
+	last := &c.state.Last
+	last.Index++
+	storeAppend(c.t, c.config.Log, Append{Entries: []*raftpb.Entry{{Term: new(last.Term), Index: new(last.Index), Type: raftpb.EntryConfChange.Enum()}}})
+}
+
+func TestBackupFromDuringAReplacementRecoversWithoutItsVoters(t *testing.T) {
+	configured, audit := Membership{Version: 2, Voters: makeKeys("amn")}, AuditState{HoldsSignedEntries: true}
+	restored := newRestoredCore(t, 'a', 2, 5, configured, audit)
+	restored.appendMembershipChange()
+	var err error
+	if restored.runRounds(newRestoredCore(t, 'm', 2, 0, configured, audit), newRestoredCore(t, 'n', 2, 0, configured, audit)); restored.recovery.outcome == nil {
+		err = fmt.Errorf("every configured voter has answered, and the refusal is %q; expected an outcome", restored.GetStatus().RecoveryRefusal)
+	}
+	testutil.ExpectFailure(t, err)
 }
