@@ -45,6 +45,7 @@ Copies shared one or two busy cores, or a script stopped the test's process for 
 | `TestHistoryThatNoReplicaHasBlocksNothing`, 1 of 3 | A wiped replica did not serve within 30 s, during stalls of the process. Its reason was not recorded | The harness now logs that status |
 | `TestUnlinkedSnapshotNeedsASecondReplica`, `TestFailedFetchOfAValueStartsNoSnapshot` | Not reproduced in 3 runs each | None |
 | `TestLargeConditionalAndMultiKeyReads` | See the previous table | It repeats a late round's refusal, as the other tests do |
+| `TestLedgerAndNetworkFaults`, `TestWritesThatAProxyHoldsUp` and `TestMirrorAnswersBeyondTheRetentionAndAMigration`, in one run under the race detector at a load average of 280 | The flood sent 123 writes and filled no block. A deletion got version 293,363, as a forced one does. The third had run for 4 minutes when the run's timeout ended it | None |
 | `TestClientCommands`, 1 of 2 under the race detector | The first deletion of a key that never existed got version 2. Probably the lookup of an earlier `delete` took over 2 s, after which that command writes a tombstone by design | None |
 
 Afterwards `go test ./...` passed in 8 minutes on two cores that other work shared, and all tests of `internal/server` passed with a stop of up to 800 ms every few seconds. Each ran once.
