@@ -16,8 +16,8 @@ An export of 8 MB from a devnet with 7 validators, with all responses through on
 | --- | --- | --- |
 | 105 KB/s | 425 s | 428 s |
 | 87 KB/s | Unfinished after 900 s | |
-| 80 KB/s | | 428 s |
-| 75 KB/s | | 430 s |
+| 80 KB/s | Unfinished after 900 s | 428 s |
+| 75 KB/s | Unfinished after 900 s | 430 s |
 
 So the first failure did not recur at 105 KB/s, but at 87. Lowering the last limit instead would let a slow source hold every listing four times as long.
 
