@@ -15,8 +15,8 @@ import (
 const (
 	// A round's timeout doubles between these bounds while no quorum responds. It ignores the estimate of a round trip, which the provider controls.
 	minForceRoundTimeout, maxForceRoundTimeout = 4 * time.Second, 16 * time.Second
-	// lateMemberTimeout bounds a round once a quorum has responded. A query without a caller gets at least detachedQueryTimeout in all.
-	lateMemberTimeout, detachedQueryTimeout = time.Second, 2750 * time.Millisecond
+	// lateMemberTimeout bounds a round once a quorum has responded. One that needs a late member gets at least slowMemberTimeout in all.
+	lateMemberTimeout, slowMemberTimeout = time.Second, 2750 * time.Millisecond
 	// LookupTimeout is how long a deletion should wait for a read that only checks its key, since the provider may refuse that read.
 	LookupTimeout = 2 * time.Second
 )
@@ -120,10 +120,7 @@ func (n *Network) askMembers(cosigners *protocol.Cosigners, round *outbox.ForceR
 	}
 	go func() { calls.Wait(); cancel() }()
 	var lateTimeout <-chan time.Time
-	minEndAt := time.Now()
-	if round.IsDetached && round.Copy == nil {
-		minEndAt = minEndAt.Add(detachedQueryTimeout)
-	}
+	startedAt := time.Now()
 	for range members {
 		select {
 		case <-lateTimeout:
@@ -135,7 +132,11 @@ func (n *Network) askMembers(cosigners *protocol.Cosigners, round *outbox.ForceR
 			if responses = append(responses, *response); round.IsDecided(responses, cosigners.Group.Quorum()) {
 				return responses
 			} else if len(responses) == cosigners.Group.Quorum() {
-				lateTimeout = time.After(max(lateMemberTimeout, time.Until(minEndAt)))
+				remaining := lateMemberTimeout
+				if round.NeedsLateMember(responses, cosigners.Group.Quorum()) {
+					remaining = max(remaining, slowMemberTimeout-time.Since(startedAt))
+				}
+				lateTimeout = time.After(remaining)
 			}
 		}
 	}

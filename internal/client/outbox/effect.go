@@ -84,8 +84,8 @@ type ForceRound struct {
 	OperationID protocol.OperationID
 	// Copy is nil, or the stored copy that the members are to enforce.
 	Copy *protocol.Write
-	// IsDetached says that no caller waits. A query then needs 2f+1 claims without an unknown write, so it waits for a late member for as long as MaxQueryAge allows.
-	IsDetached bool
+	// IsDetached says that no caller waits, and IsRepeated that the deletion has had an earlier round.
+	IsDetached, IsRepeated bool
 }
 
 // Search names what would decide the unresolved writes of one key.

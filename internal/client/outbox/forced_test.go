@@ -239,6 +239,20 @@ func TestQueryIsDecidedWithoutASilentMember(t *testing.T) {
 	}
 }
 
+func TestRoundWaitsForALateMemberUnlessItIsTheFirstAndShowsARecord(t *testing.T) {
+	h := newForcingHarness(t)
+	h.startDeletion(false)
+	h.now += h.config.ForceDelay
+	absent, present := protocol.ForceResponse{}, protocol.ForceResponse{KeyState: protocol.KeyState{Version: 1}}
+	first := h.handle(outbox.PollForcing{}).Rounds[0]
+	h.expectEqual("the first round waits with two records", first.NeedsLateMember([]protocol.ForceResponse{absent, present, present}, 3), false)
+	h.expectEqual("the first round waits with one record", first.NeedsLateMember([]protocol.ForceResponse{absent, absent, present}, 3), true)
+	h.answerRound(first)
+	h.commit()
+	second := h.handle(outbox.PollForcing{}).Rounds[0]
+	h.expectEqual("the second round waits", second.NeedsLateMember([]protocol.ForceResponse{absent, present, present}, 3), true)
+}
+
 func TestForcingOutlastsAFailureOfTheSigner(t *testing.T) {
 	forEachForm(t, func(h *forcingHarness, call outbox.CallID, _ protocol.OperationID) {
 		h.isSignerFailing = true

@@ -201,7 +201,7 @@ func compareForcings(a, b *forcing) int {
 }
 
 func (o *Outbox) startRound(f *forcing) {
-	round := ForceRound{Deletion: f.operationID, Key: f.queue.key, OperationID: f.operationID}
+	round := ForceRound{Deletion: f.operationID, Key: f.queue.key, OperationID: f.operationID, IsRepeated: f.hasStarted}
 	if own := f.write; own != nil {
 		round.IsDetached = own.task == nil
 		// Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
@@ -236,6 +236,12 @@ func (r *ForceRound) NewRequest(logID, nonce protocol.Hash) *protocol.ForceReque
 // IsDecided reports whether no further member's response to the round is worth waiting for.
 func (r *ForceRound) IsDecided(responses []protocol.ForceResponse, quorum int) bool {
 	return r.NeedsNoSignature(responses, quorum) || (r.Copy == nil && hasFinalKeyState(responses, quorum))
+}
+
+// NeedsLateMember reports whether an undecided round should wait for as long as MaxQueryAge allows, because a faulty and a lagging member may
+// have hidden the key's record. Only a caller's first round goes on sooner, if its quorum shows a record for which to sign a copy.
+func (r *ForceRound) NeedsLateMember(responses []protocol.ForceResponse, quorum int) bool {
+	return r.IsDetached || r.IsRepeated || countResponses(responses, func(response *protocol.ForceResponse) bool { return response.Version > 0 }) <= quorum/2
 }
 
 // hasFinalKeyState reports whether f+1 of a quorum of responses have the largest claims, so that the f others cannot change selectKeyState.

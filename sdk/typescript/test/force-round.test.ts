@@ -17,13 +17,14 @@ for (const [versions, maxDurationMs, isDetached] of [
   [[2, 1, 2], 100, false],
   [[1, 2, 1], 1100, false],
   [[1, 2, 1], 2850, true],
+  [[0, 1, 0], 2850, false],
 ] as const) {
   test(`a query with the claims ${versions.join()} and a silent member ends within ${maxDurationMs} ms`, (context) =>
     runInVirtualTime(context, async () => {
       context.mock.method(Cosigners.prototype, "verifyForceResponse", () => Promise.resolve());
       const claims = { registrationVersion: 1, writeNonce: FORMAT_2_NONCE_FLAG + 1, isTombstone: false, hasOperation: false };
       const callNode = async (scope: Scope, { version }: { version?: number }) => {
-        await scope.sleep(version ? 10 : 60_000);
+        await scope.sleep(version === undefined ? 60_000 : 10);
         const signed = { configurationSequence: 0, signature: ZERO_HASH.repeat(2) };
         return encode(ForceResponse, { ...claims, ...signed, version: version ?? 0, isAcknowledged: false });
       };

@@ -232,6 +232,7 @@ function parseEffects(effects: GoStruct) {
         round.getText("operationId", 16),
         findWrite(round, "copy"),
         round.hasField("isDetached"),
+        round.hasField("isRepeated"),
       ]),
     isDone: effects.hasField("isDone"),
     wakeAt: effects.getNumber("wakeAt"),
@@ -419,6 +420,7 @@ class TraceDriver {
             round.operationId,
             round.offeredCopy,
             !!round.isDetached,
+            !!round.isRepeated,
           ]),
         };
       }

@@ -9,7 +9,7 @@ import { MAX_FORCED_SKIP } from "../protocol/write.js";
 import type { Context } from "./context.js";
 import type { Network } from "./network.js";
 import type { MemberAnswer } from "./outbox/forced-copy.js";
-import { finishRound, type ForceRound, isRoundDecided, pollForcing } from "./outbox/forcing.js";
+import { finishRound, type ForceRound, isRoundDecided, needsLateMember, pollForcing } from "./outbox/forcing.js";
 import type { OutboxStore } from "./outbox-store.js";
 import type { Sender } from "./send.js";
 
@@ -18,8 +18,8 @@ const MIN_ROUND_TIMEOUT_MS = 4000;
 const MAX_ROUND_TIMEOUT_MS = 16_000;
 /** Bounds a round once a quorum has responded. */
 const LATE_MEMBER_TIMEOUT_MS = 1000;
-/** A query without a caller gets at least this long in all. */
-const DETACHED_QUERY_TIMEOUT_MS = 2750;
+/** A round that needs a late member gets at least this long in all. */
+const SLOW_MEMBER_TIMEOUT_MS = 2750;
 /** The pause after a failure of the store. */
 const RETRY_DELAY_MS = 1000;
 
@@ -45,7 +45,9 @@ export async function askMembers(
   const { key, version, operationId, offeredCopy } = round;
   const request = { log: log.id, nonce: generateRandomHex(32), key, version, operationId, deletion: offeredCopy };
   const claims: ForceResponse[] = [];
-  const minEndAt = performance.now() + (round.isDetached && !offeredCopy ? DETACHED_QUERY_TIMEOUT_MS : 0);
+  const slowEndAt = performance.now() + SLOW_MEMBER_TIMEOUT_MS;
+  const getLateTimeoutMs = () =>
+    Math.max(LATE_MEMBER_TIMEOUT_MS, needsLateMember(round, claims, quorum) ? slowEndAt - performance.now() : 0);
   await new Promise<unknown>((resolve, reject) => {
     const askAll = (scope: Scope) =>
       Promise.allSettled(
@@ -54,8 +56,7 @@ export async function askMembers(
           await cosigners.verifyForceResponse(request, index, response);
           claims.push(response);
           if (isRoundDecided(round, claims, quorum)) resolve(undefined);
-          else if (claims.length === quorum)
-            runDetached(scope.sleep(Math.max(LATE_MEMBER_TIMEOUT_MS, minEndAt - performance.now())).then(resolve));
+          else if (claims.length === quorum) runDetached(scope.sleep(getLateTimeoutMs()).then(resolve));
         }),
       );
     parent.run(askAll, { timeoutMs }).then(resolve, reject);

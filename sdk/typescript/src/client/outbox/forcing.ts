@@ -20,8 +20,10 @@ export interface ForceRound {
   operationId: Hex;
   /** The copy that the members are to enforce. The driver sends it only after the commit of the event. */
   offeredCopy?: Write | undefined;
-  /** Says that no caller waits. A query then needs 2f + 1 claims without an unknown write, so it waits for a late member for as long as `maxQueryAgeMs` allows. */
+  /** Says that no caller waits. */
   isDetached?: boolean;
+  /** Says that the deletion has had an earlier round. */
+  isRepeated?: boolean;
 }
 
 /** The progress of one deletion at the members. It is not stored, and no rule of safety depends on its survival. `retryAt` is the start of its next round. */
@@ -177,6 +179,7 @@ export function pollForcing(outbox: Outbox, isPaused = false, isCopyStored: (for
 function startRound(outbox: Outbox, forcing: Forcing): ForceRound {
   const { ownWrite: own, operationId, retryAt, startedAt = 0 } = forcing;
   const round: ForceRound = { deletionId: operationId, logId: outbox.logId, key: forcing.keyQueue.key, version: 0, operationId };
+  round.isRepeated = !!forcing.hasStarted;
   if (own) {
     round.isDetached = !own.waitingTask;
     // Without a caller, the copy could replace a write that has followed the call. So only a fresh answer lets it out.
@@ -208,6 +211,14 @@ export function isRoundDecided({ offeredCopy }: ForceRound, claims: MemberClaim[
     ({ isTombstone, version, writeNonce }) => isTombstone || version === 0 || writeNonce <= FORMAT_2_NONCE_FLAG,
   );
   return unforcible.length >= quorum || hasFinalKeyState(claims, quorum);
+}
+
+/**
+ * Reports whether an undecided round should wait for as long as `maxQueryAgeMs` allows, because a faulty and a lagging member may
+ * have hidden the key's record. Only a caller's first round goes on sooner, if its quorum shows a record for which to sign a copy.
+ */
+export function needsLateMember({ isDetached, isRepeated }: ForceRound, claims: MemberClaim[], quorum: number): boolean {
+  return !!isDetached || !!isRepeated || claims.filter(({ version }) => version > 0).length <= quorum >> 1;
 }
 
 /**
