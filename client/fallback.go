@@ -82,7 +82,12 @@ func (m *providerMonitor) startProbe(probe func() error) {
 
 func (c *Client) probeProvider(key string) {
 	c.providerMonitor.startProbe(func() error {
-		ctx, cancel := context.WithTimeout(c.network.ctx, c.network.extendRelayTimeout(probeTimeout))
+		// The provider can inflate the estimate, so only a probe that may end an outage has the time of a new connection.
+		timeout := c.network.roundTrip.ExtendTimeout(probeTimeout)
+		if roundTrip, _ := c.network.roundTrip.Get(); c.providerMonitor.getAvailability().Err() == nil {
+			timeout = max(c.network.extendRelayTimeout(probeTimeout), probeTimeout+roundTrip)
+		}
+		ctx, cancel := context.WithTimeout(c.network.ctx, timeout)
 		defer cancel()
 		ignore := func(*readExchange) {}
 		return c.read(ctx, []protocol.KeyQuery{{Key: key, KnownVersion: protocol.AnyVersion}}, false, ignore, ignore)

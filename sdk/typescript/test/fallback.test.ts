@@ -86,7 +86,7 @@ test("a read outlasts a provider that answers probes and withholds the value", a
   assert.ok((await reader.get("demo/withheld", { signal: AbortSignal.timeout(5000) })).fromAggregators);
 });
 
-test("a provider that inflates the round trip delays the fallback by at most a second", async (context) => {
+test("a provider that inflates the round trip does not postpone the fallback", async (context) => {
   for (const method of ["addSample", "setProvisionalEstimate"] as const) {
     context.mock.method(RoundTrip.prototype, method, function (this: RoundTrip) {
       this.estimateMs = 2000;

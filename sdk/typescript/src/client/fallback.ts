@@ -113,9 +113,12 @@ export class FallbackReader {
   async #runProbe(): Promise<void> {
     const { network, options, scope: parent } = this.context;
     const queries = [{ key: this.#probedKey, knownVersion: ANY_VERSION }];
+    const { roundTrip } = network.nodes;
+    // Only a probe that may end an outage has the time of a new connection.
+    const maxExtensionMs = this.#availability.signal.aborted ? Infinity : Math.max(MAX_EXTENSION_MS, roundTrip.estimateMs);
     try {
       await parent.run((scope) => readKeys(this.exchanger, { scope, policy: selectPolicy(options), isWrite: false }, queries), {
-        timeoutMs: network.nodes.roundTrip.extendTimeout(PROBE_TIMEOUT_MS, MAX_EXTENSION_MS),
+        timeoutMs: roundTrip.extendTimeout(PROBE_TIMEOUT_MS, maxExtensionMs),
       });
       if (this.#availability.signal.aborted) this.#availability = new Scope();
     } catch (error) {
