@@ -42,8 +42,7 @@ func (n *Network) watchRelayedCall(server *routing.Node) (stop func() bool) {
 		return func() bool { return false }
 	}
 	roundTrip, _ := n.roundTrip.Get()
-	delay := min(roundTrip, heldCallDelay) + heldCallDelay
-	return time.AfterFunc(delay, func() { server.BypassHeldCall(delay) }).Stop
+	return time.AfterFunc(min(roundTrip, heldCallDelay)+heldCallDelay, server.BypassHeldCall).Stop
 }
 
 // listMembers returns group in the order in which a session asks it. Members that are connected or being dialed

@@ -4,6 +4,6 @@
 
 **Cause.** With the dial budget, only a late read or write opened a second HTTP connection.
 
-**Fix.** In a `Network` that has had several clients, a relayed call opens one after 250 ms and a round trip, if the only connection still owes an earlier response. A `Network` with one client does not, because in a stall every independent session would dial. TypeScript leaves its connections to `fetch` or HTTP/2.
+**Fix.** In a `Network` that has had several clients, a relayed call opens one after 250 ms and a round trip, if it still waits behind a call on the only connection. A `Network` with one client does not, because in a stall every independent session would dial. TypeScript leaves its connections to `fetch` or HTTP/2.
 
 **Test.** `TestRelayedCallPassesAnotherClientsHeldWrite`.

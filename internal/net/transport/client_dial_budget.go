@@ -27,8 +27,8 @@ func (c *Client) ReplaceIfSilent(duration time.Duration) {
 	}
 }
 
-// BypassHeldCall opens a second HTTP connection for the calls that wait behind one that the only connection has owed for duration.
-func (c *Client) BypassHeldCall(duration time.Duration) {
+// BypassHeldCall opens a second HTTP connection for the calls that wait behind a short one on the only connection.
+func (c *Client) BypassHeldCall() {
 	pool, isHTTP := c.pool.(*httpPool)
 	if !isHTTP {
 		return
@@ -36,7 +36,7 @@ func (c *Client) BypassHeldCall(duration time.Duration) {
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	for conn := range pool.open {
-		if len(pool.open)+pool.dialCount > 1 || conn.shortCallTime.IsZero() || time.Since(conn.shortCallTime) < duration {
+		if len(pool.open)+pool.dialCount > 1 || conn.shortCallTime.IsZero() {
 			return
 		}
 		pool.recallPipelinedCalls(conn)
