@@ -29,8 +29,9 @@ The same change keeps a flood of the validators from failing reads while finalit
 
 Four further rules keep sessions from the validators:
 
-- While the members are overloaded, a check asks three validators' relays in succession before a quorum, and takes no member's missing status for an outage of the ledger. That is the rule for the withholding. One machine did not reproduce that flood, so only tests of the core cover it.
-- A search for replaced nodes does the same if the members have no status.
+- If the members are overloaded when the provider's turn ends, a check asks three validators' relays in succession before a quorum. That is the rule for the withholding. One machine did not reproduce that flood, so only tests of the core cover it.
+  At first it also applied if the check's own dials were slow, and then ignored the members' missing status. An independent, model-run test showed that first reads then failed in an outage of the ledger, so both were undone (`TestSlowDialsKeepNoFirstCallFromAQuorum`). The runs below had them.
+- A search for replaced nodes does the same if its own dials are slow, or if the members have no status.
 - A search returns to the provider once that responds.
 - An overloaded node refuses `/v1/relay/status` last. It had the priority of a read.
 

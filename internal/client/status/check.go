@@ -265,7 +265,8 @@ func (t *Tracker) askNextSource(now time.Time) {
 		}
 	}
 	// In a withholding or after an outage of all nodes, every session gets this far. A quorum for each would stall the ledger.
-	isCongested := check.hasOverload || t.GetMemberLoad() == MembersOverloaded || (check.isSearch() && check.notSignedCount > 1)
+	// A response that began its check without an overload must outlast an outage of the ledger within its call.
+	isCongested := check.hasOverload || check.isSearch() && (t.GetMemberLoad() == MembersOverloaded || check.notSignedCount > 1)
 	switch {
 	case check.latestSource == SourceValidatorRelay && (!isCongested || check.askedValidatorCount == maxValidatorRelays), GetAge(now, t.outageReportedAt) < t.Ledger.EpochDuration():
 		t.sendRequest(now, SourceValidators)
@@ -381,8 +382,8 @@ func (t *Tracker) recordFailure(now time.Time, request Request, err error) (keep
 		return true
 	}
 	isProvider, isOverloaded := request.Source == SourceProvider, t.GetMemberLoad() == MembersOverloaded
-	// One such answer may come from a relay that is short of CPU, and any number from overloaded ones.
-	if isNotSigned && !isProvider && check.notSignedCount > 1 && !check.isSearch() && !isOverloaded {
+	// One such answer may come from a relay that is short of CPU.
+	if isNotSigned && !isProvider && check.notSignedCount > 1 && !check.isSearch() {
 		t.outageReportedAt = now
 		return false
 	}

@@ -219,7 +219,7 @@ func TestOnlyACheckThatAResponseNeedsRedialsAValidator(t *testing.T) {
 
 // In a withholding, every session's status expires.
 func TestOverloadSendsACheckToOneValidatorAtATime(t *testing.T) {
-	for _, err := range []error{ErrBusy, ErrNotSigned} {
+	for _, err := range []error{ErrBusy, nil} {
 		h := newHarness(t)
 		h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
 		var validators []int
@@ -230,7 +230,7 @@ func TestOverloadSendsACheckToOneValidatorAtATime(t *testing.T) {
 					validators = append(validators, request.Member)
 				}
 				h.expect("no quorum within an epoch", request.Source != SourceValidators || h.now.Sub(start) > epochDuration)
-				if request.Source != SourceValidators {
+				if request.Source != SourceValidators && err != nil {
 					h.FinishRequest(h.now, request, err)
 				}
 			}
@@ -238,4 +238,24 @@ func TestOverloadSendsACheckToOneValidatorAtATime(t *testing.T) {
 		}
 		h.expect("three validators in succession", slices.Equal(slices.Compact(validators), []int{0, 1, 2}))
 	}
+}
+
+// In an outage of the ledger every new session dials the aggregators, so those dials are slow.
+func TestSlowDialsKeepNoFirstCallFromAQuorum(t *testing.T) {
+	for _, memberErr := range []error{ErrNotSigned, nil} {
+		h := newHarness(t)
+		h.IsMemberConnected = func() bool { return false }
+		h.GetMemberLoad = func() MemberLoad { return map[bool]MemberLoad{true: MembersOverloaded}[h.latest.askedMemberCount > 0] }
+		times := h.runOutage(6500*time.Millisecond, h.Renew, func(source Source) error {
+			return map[Source]error{SourceProvider: ErrNotSigned, SourceAggregator: memberErr}[source]
+		})
+		h.expect("a quorum within 6.5 s", len(times[SourceValidators]) == 1)
+	}
+}
+
+func TestOverloadedMemberReportsAnOutageOfTheLedger(t *testing.T) {
+	h := newHarness(t)
+	h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
+	times := h.runOutage(time.Second, h.Renew, func(source Source) error { return map[bool]error{true: ErrNotSigned}[source != SourceValidators] })
+	h.expect("a quorum at once", len(times[SourceValidators]) == 1)
 }

@@ -12,7 +12,8 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
-// While finality stalls, every validator signs with the maximum lag. A relay is exempt from the limit that anonymous calls can exhaust.
+// While finality stalls, every validator signs with the maximum lag. TestAnonymousCallersCannotUseUpARelaysStatusCalls in package ledger
+// shows that a flood does not keep a relay from those signatures.
 func TestFloodOfTheValidatorsFailsNoReadWhileFinalityStalls(t *testing.T) {
 	h, genesis := newHarness(t), protocoltest.NewGenesis(1)
 	check := h.Renew(h.now)

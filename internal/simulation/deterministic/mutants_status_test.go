@@ -5,6 +5,9 @@ var statusMutants = map[string]mutant{
 	"status_needs_f_signers": {Suspension, []patch{
 		{"protocol/relayed_status.go", "len(f.Signatures) != genesis.GetValidatorWitnessCount()", "len(f.Signatures) == 0"},
 	}},
+	"status_quorum_is_a_third": {Suspension, []patch{
+		{"protocol/relayed_status.go", "len(f.Signatures) == g.GetValidatorQuorum()", "len(f.Signatures) >= g.GetValidatorWitnessCount()"},
+	}},
 	"partitioned_validator_signs_its_status": {Suspension, []patch{
 		{"internal/ledger/consensus/status_signer.go", "lagSlots := s.maxLagSlots", "lagSlots := s.maxLagSlots - 1"},
 	}},

@@ -158,7 +158,7 @@ test("a search asks no quorum while its requests show an overload, and a respons
 
 test("an overload sends a check to one validator at a time", (context) =>
   runInVirtualTime(context, async () => {
-    for (const error of [NOT_SIGNED, new StatusError(429, "", "")]) {
+    for (const error of [new StatusError(429, "", ""), new StatusError(503, "", "")]) {
       const { checker, requests } = createChecker(() => Promise.reject(error), 0, true, "overloaded");
       const startedAt = Date.now();
       await assert.rejects(checker.check(true));
@@ -166,6 +166,17 @@ test("an overload sends a check to one validator at a time", (context) =>
       const successive = names.filter((name, index) => name !== names[index - 1]);
       assert.deepEqual(successive, ["validator", "validator1", "validator2", "validators"]);
       assert.ok(Date.now() - startedAt > EPOCH_MS && Date.now() - startedAt < 3 * EPOCH_MS);
+    }
+  }));
+
+test("slow members keep no first call from a quorum of validators", (context) =>
+  runInVirtualTime(context, async () => {
+    for (const memberError of [NOT_SIGNED, new StatusError(429, "", "")]) {
+      const startedAt = Date.now();
+      const getLoad = () => (Date.now() - startedAt > 800 ? "overloaded" : "normal");
+      const answer = (name: string) => sleep(100).then(() => Promise.reject(name === "provider" ? NOT_SIGNED : memberError));
+      await assert.rejects(createChecker(answer, 0, false, getLoad).checker.check(true));
+      assert.ok(Date.now() - startedAt < 6500, `${Date.now() - startedAt} ms`);
     }
   }));
 

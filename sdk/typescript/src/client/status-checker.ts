@@ -230,8 +230,8 @@ export class StatusChecker {
       const mayReturn =
         hasCode(error, "unavailable") && (isProvider ? !check.isUrgent && !this.isExpired : !validators.includes(relay) && isOverloaded());
       if (error !== NOT_SIGNED) return mayReturn || error === RELAY_TIMEOUT || isRelayBusy(error);
-      // One such answer may come from a relay that is short of CPU, and any number from overloaded ones.
-      if (++notSignedCount === 1 || isProvider || !check.isNeeded || isOverloaded()) return true;
+      // One such answer may come from a relay that is short of CPU.
+      if (++notSignedCount === 1 || isProvider || !check.isNeeded) return true;
       this.#outageReportedAt = Date.now();
       return false;
     };
@@ -288,7 +288,8 @@ export class StatusChecker {
     validators.push(sources.getValidator(0));
     const relays = [...sources.listAggregators(), ...validators];
     // In a withholding or after an outage of all nodes, every session gets this far. A quorum for each would stall the ledger.
-    const isCongested = () => load === "overloaded" || isOverloaded() || (!check.isNeeded && notSignedCount > 1);
+    // A response that began its check without an overload must outlast an outage of the ledger within its call.
+    const isCongested = () => load === "overloaded" || (!check.isNeeded && (isOverloaded() || notSignedCount > 1));
     let turnMs = (MEMBERS_DELAY_MS + check.jitter * MEMBERS_JITTER_MS) / (relays.length - 1);
     if (load === "overloaded") turnMs *= 3;
     else if (check.hasShortTurns || (load === "silent" && this.isExpired)) turnMs = HEDGE_DELAY_MS;
