@@ -543,7 +543,7 @@ test("expected failure: a burst of puts of different keys shares its requests", 
     const call = { scope: tab.scope, policy: "require", isWrite: true } satisfies Call;
     const keys = Array.from({ length: 64 }, (_, index) => `demo/${index}`);
     await Promise.all(keys.map((key) => tab.publisher.applyMutation(call, { key, value: Uint8Array.of(1) })));
-    await expectFailure(() => assert.ok(exchanges.mock.callCount() < keys.length));
+    await expectFailure(() => assert.ok(exchanges.mock.callCount() < keys.length, "each put has its own requests"));
   }));
 
 test("a write whose receipt a later read confirms stays receipted in a successor", (context) =>
