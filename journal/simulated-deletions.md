@@ -12,11 +12,11 @@
 | A client's writes apply in the order of their calls | 13 |
 | None applies after it has failed, and each has an outcome in the end | 14 |
 
-`deletionMutants` has 11 mutants, at least two for each rule but 13, which has one. Each is caught within 40 seeds.
+`deletionMutants` has 11 mutants, at least two for each rule but 13, which has one. Each is caught within 20 seeds.
 
 ## What failed first
 
-Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 9 s, and the key was rarely left alone for that long. Five schedules of one deletion each now take two seeds in nine. Another client's put right after an offer, and a stricter check of conditions, caught one more. The mutant that lets earlier writes be signed again is left to the model.
+Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 9 s, and the key was rarely left alone for that long. Six schedules of one deletion each now take two seeds in nine. The mutant that lets earlier writes be signed again is left to the model.
 
 ## What is still a stand-in
 

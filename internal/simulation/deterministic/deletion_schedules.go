@@ -26,6 +26,7 @@ type deletionSchedule struct {
 	hasCrash, hasLaterWrite, hasMigration bool
 	// isUnsigned lets another client write the record, so that the writer has no version. hasLaterPut ends the refusal with the call, and then puts the key.
 	isUnsigned, hasLaterPut bool
+	isConditional           bool
 }
 
 var deletionSchedules = []deletionSchedule{
@@ -34,6 +35,7 @@ var deletionSchedules = []deletionSchedule{
 	{timeoutMillis: 300, hasCrash: true, hasLaterWrite: true},
 	{timeoutMillis: 60_000, hasLaterWrite: true, hasMigration: true, isUnsigned: true},
 	{timeoutMillis: 3400, hasLaterWrite: true, isUnsigned: true, hasLaterPut: true},
+	{timeoutMillis: 3400, hasLaterWrite: true, isUnsigned: true, isConditional: true},
 }
 
 // deletionPlan describes WorkloadDeletions.
@@ -171,6 +173,8 @@ func (r *writer) drawDeletion(put *mutation) (timeoutsMillis []uint64) {
 	}
 	if r.drawFault(0.2) {
 		put.IsConditional, put.ExpectedVersion = true, w.main.getRecord().GetVersion()+drawElement[uint64](w.random, 0, 0, 0, 1)
+	} else if schedule != nil && schedule.isConditional && put.ValueHash.IsZero() {
+		put.IsConditional, put.ExpectedVersion = true, w.main.getRecord().GetVersion()
 	}
 	w.tracef("%s: the call for %.3x starts with %d bytes, conditional %t on %d", r.client.name, put.OperationID, len(put.Value), put.IsConditional, put.ExpectedVersion)
 	if schedule != nil && put.ValueHash.IsZero() {
