@@ -129,6 +129,7 @@ func (n *Network) callReportRoute(request *session.ReportRequest, delivered <-ch
 	if err != nil {
 		isDropped := !isSent.Load() && protocol.HasCode(err, protocol.CodeUnavailable) && !transport.IsUnreachable(err) && !errors.Is(err, transport.ErrKeyMismatch)
 		result = session.ReportResult{IsOverloaded: protocol.HasCode(err, protocol.CodeOverloaded), IsDropped: isDropped, IsUnreachable: transport.IsUnreachable(err)}
+		result.IsHintRefused = isDropped && errors.Is(err, transport.ErrHintRefused)
 		return result, errors.Is(ctx.Err(), context.DeadlineExceeded)
 	}
 	return request.VerifyAnswer(&answer), false

@@ -18,7 +18,7 @@ That entry says that a victim cannot be told from the others before its handshak
 | A view that is still unmatched after 3 s is adopted | The provider knows the victim's view, and could use up its priority. That now convicts it, or makes it `unverified` |
 | Accepting never blocks, and the connections' goroutines help with it | A full accept queue drops every SYN alike |
 | A new hint starts its own dial after 0.5 s, and ends a dial backoff | The provider can start a queued dial with a harmless view first |
-| With the hint at f + 1 members and no answer, a session waits 10 to 30 s, also while it closes. It still probes the provider every 4 s | An honest member would have served a victim |
+| With the hint pending at f + 1 members, or [refused by them with an alert](bug-lost-hints-silence-a-victim.md), a session waits 10 to 30 s, also while it closes. It still probes the provider every 4 s | An honest member would have served a victim |
 | An eviction is a reset | One packet instead of four |
 
 Rejected: serving dials without a hint before matched ones. It would favor browsers, but any flood would then starve the Go SDK's reads. Not built: a key in the hint, which would show every observer what a client reads.
@@ -61,7 +61,7 @@ The remaining delay of a conviction is that of a member whose goroutines wait 20
 ## Who gains nothing
 
 - **Browsers and Node.js:** `fetch` sets no ALPN name. They wait in the ordinary queue, which is shorter if the others use the Go SDK. An installation with only browsers is as before.
-- **Members behind a proxy that terminates TLS, members of an earlier release, and the stream transport.** In the first two cases a victim's third dial now follows after 10 to 30 s instead of 2 to 6 s. Its first two still wait for their turn.
+- **Members behind a proxy that terminates TLS, members of an earlier release, and the stream transport.** A victim's third dial then waits until one of its first two has failed.
 - **A victim whose view is beyond the log, if all are,** or if over 1,000 such hints a second arrive. Only its receipt tells it apart. Test: `TestFloodOfHintsLeavesPriorityToAPaddedBranch`. Forged conflicting hints at that rate end the priority of conflicting views too, and the longer backoff applies then as well.
 
 ## Wrong guesses

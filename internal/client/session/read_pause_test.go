@@ -116,7 +116,7 @@ func (h *harness) dropReports(duration time.Duration, isHinted bool) (requestCou
 			if isHinted {
 				h.RecordHint(h.now, request)
 			}
-			h.FinishReport(h.now, request, session.ReportResult{IsDropped: true})
+			h.FinishReport(h.now, request, session.ReportResult{IsDropped: true, IsHintRefused: isHinted})
 		}
 	}
 	return requestCount, len(h.collectRequests().ConfirmationQueries)
@@ -159,4 +159,28 @@ func TestNewViewDoesNotWaitForTheBackoffOfAHintedDecoy(t *testing.T) {
 	h.readKey(session.PolicyRequire, "key")
 	requestCount, _ := h.dropReports(100*time.Millisecond, true)
 	expectEqual(t, "the new view has gone to f+1 members", requestCount >= 2, true)
+}
+
+// A proxy accepts two connections, and closes them after dropDelay.
+func TestLostHintsDoNotExtendTheBackoff(t *testing.T) {
+	for _, dropDelay := range []time.Duration{0, 3 * time.Second} {
+		h := newHarness(t, manualConfig)
+		h.readKey(session.PolicyRequire, "key")
+		var pending []*session.ReportRequest
+		for range 2 {
+			request := h.takeReport()
+			h.RecordHint(h.now, request)
+			if h.advanceClock(dropDelay); dropDelay == 0 {
+				h.FinishReport(h.now, request, session.ReportResult{IsDropped: true})
+				h.RecordHint(h.now, request) // The driver's goroutines may run in either order.
+			} else {
+				pending = append(pending, request)
+			}
+		}
+		for _, request := range pending {
+			h.FinishReport(h.now, request, session.ReportResult{IsDropped: true})
+		}
+		h.advanceClock(6 * time.Second)
+		expectEqual(t, "a further report within 6 s", len(h.collectRequests().Reports) > 0, true)
+	}
 }

@@ -24,7 +24,7 @@ type report struct {
 	answered, failed, late protocol.MemberSet
 	// dropped have failed with ReportResult.IsDropped. The latest request to each of unreachable had ReportResult.IsUnreachable.
 	dropped, unreachable protocol.MemberSet
-	// hinted have had the view in a ClientHello.
+	// hinted have the view in a pending ClientHello, or have read and refused that.
 	hinted protocol.MemberSet
 	// round has the members that were asked since all last were.
 	round protocol.MemberSet
@@ -120,6 +120,8 @@ type ReportRequest struct {
 
 	report  *report
 	attempt *reportAttempt
+	// isHintLost says that the request has failed without ReportResult.IsHintRefused.
+	isHintLost bool
 }
 
 // ReportResult is the verified content of an answer. The zero value stands for a failed request.
@@ -128,6 +130,8 @@ type ReportResult struct {
 	IsOverloaded bool
 	// IsDropped is set by the driver if the member has closed the connection without an answer, as a full one does.
 	IsDropped bool
+	// IsHintRefused, with IsDropped, says that the member has read the hint first. After any other failure, the hint may be lost.
+	IsHintRefused bool
 	// IsUnreachable is set by the driver if the request had no TCP connection.
 	IsUnreachable bool
 

@@ -175,10 +175,23 @@ func (r *reporter) scheduleProbe(now time.Duration) {
 
 // RecordHint records that a ClientHello to the member of request has named its view (journal/view-hints.md). A driver need not send any.
 func (c *Core) RecordHint(now time.Duration, request *ReportRequest) {
+	if request.isHintLost {
+		return
+	}
 	wasHinted := c.areReportsHinted()
 	// On a congested path, a connection can take longer than the attempt.
 	if request.report.hinted |= 1 << request.Member; !wasHinted && c.areReportsHinted() && c.reporter.isOverloaded && c.reporter.attempt == nil {
 		c.startOverloadBackoff(now)
+	}
+}
+
+// recordLostHint ends a backoff that has relied on the hint of request.
+func (c *Core) recordLostHint(now time.Duration, request *ReportRequest) {
+	r, wasHinted := &c.reporter, c.areReportsHinted()
+	request.isHintLost = true
+	if request.report.hinted &^= 1 << request.Member; wasHinted && !c.areReportsHinted() && r.isOverloaded && r.attempt == nil {
+		r.repeatAt = min(r.repeatAt, now+c.drawDuration(overloadDelay))
+		r.scheduleProbe(now)
 	}
 }
 
@@ -329,6 +342,9 @@ func (c *Core) FinishReport(now time.Duration, request *ReportRequest, result Re
 	}
 	if sent.unreachable &^= 1 << request.Member; result.IsUnreachable {
 		sent.unreachable |= 1 << request.Member
+	}
+	if result.signed == 0 && !result.IsHintRefused {
+		c.recordLostHint(now, request)
 	}
 	if result.IsDropped {
 		sent.dropped |= 1 << request.Member

@@ -29,6 +29,9 @@ const (
 // MaxHints bounds the hints of one ClientHello, so that they are in its first TCP segment.
 const MaxHints = 4
 
+// AlertHintRefused is an unassigned TLS alert. A node sends it instead of a ServerHello if it has read the hints and has no room for the connection.
+const AlertHintRefused = 224
+
 // NewCertificate returns a self-signed certificate for key. Only its public key
 // is ever checked, so it is valid at any clock reading.
 func NewCertificate(key *protocol.PrivateKey) (tls.Certificate, error) {

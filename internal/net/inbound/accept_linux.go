@@ -9,6 +9,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/tallyrod/tallyrod/internal/net/framing"
 )
 
 // deferAcceptSeconds is how long the kernel withholds a connection that has sent no ClientHello.
@@ -98,6 +100,15 @@ func peekSocket(socket net.Conn, buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:count]
+}
+
+// sendHintRefusal precedes the close of a socket whose ClientHello has hints and no answer. If it is lost, the client only dials again sooner.
+func sendHintRefusal(socket net.Conn) {
+	const recordAlert, levelFatal = 21, 2
+	if polled, isPolled := socket.(*polledConn); isPolled {
+		resetOnClose(socket)
+		_, _ = polled.transfer(unix.SYS_SENDTO, []byte{recordAlert, 3, 3, 0, 2, levelFatal, framing.AlertHintRefused})
+	}
 }
 
 // resetOnClose makes the close of socket cost one packet instead of four, unless the client has yet to acknowledge data.

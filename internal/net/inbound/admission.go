@@ -101,7 +101,9 @@ func (s *Server) admitConn() bool {
 		}
 	}
 	if victim != nil {
-		if s.classifyHints != nil && victim.callCount.Load() == 0 {
+		if victim.hasUnansweredHints.Swap(false) {
+			sendHintRefusal(victim.socket)
+		} else if s.classifyHints != nil && victim.callCount.Load() == 0 {
 			resetOnClose(victim.socket)
 		}
 		victim.cancel()

@@ -47,8 +47,8 @@ func (s *Server) SetHintClassifier(classifier HintClassifier) {
 
 // helloClass is the result of a HintClassifier. The zero value stands for a ClientHello that it has not seen.
 type helloClass struct {
-	isKnown bool
-	get     func() HandshakeClass
+	isKnown, hasHints bool
+	get               func() HandshakeClass
 }
 
 // classifyHello takes the start of a connection's first record.
@@ -58,7 +58,7 @@ func (s *Server) classifyHello(record []byte) (class helloClass) {
 	}
 	hints, isKnown := parseHints(record)
 	if class.isKnown = isKnown; len(hints) > 0 {
-		class.get = s.classifyHints(hints)
+		class.get, class.hasHints = s.classifyHints(hints), true
 	}
 	return class
 }
@@ -143,7 +143,9 @@ func (s *socketSorter) sortSocket(ctx context.Context, socket net.Conn) {
 		default:
 		}
 	}
-	server.overloadCount.Add(1)
+	if server.overloadCount.Add(1); class.hasHints {
+		sendHintRefusal(socket)
+	}
 	refuseSocket(socket)
 }
 

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/net/framing"
+	"github.com/tallyrod/tallyrod/internal/net/transport"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -122,8 +123,8 @@ func TestUrgentHintPassesAStalledAndFullPort(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	defer urgent.Close()
 	defer context.AfterFunc(ctx, func() { _ = last.Close() })()
-	if count, _ := io.Copy(io.Discard, last); count != 0 || ctx.Err() != nil {
-		t.Errorf("the last ordinary connection got %d bytes, with context error %v; expected a refusal", count, ctx.Err())
+	if count, _ := io.Copy(io.Discard, last); count != 7 || ctx.Err() != nil {
+		t.Errorf("the last ordinary connection got %d bytes, with context error %v; expected the 7 of an alert", count, ctx.Err())
 	}
 }
 
@@ -194,5 +195,26 @@ func TestEvictionSendsOneReset(t *testing.T) {
 	defer next.Close()
 	if _, err := io.Copy(io.Discard, evicted.NetConn()); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the evicted connection ends with %v; expected ECONNRESET", err)
+	}
+}
+
+func TestEvictedHintGetsAnAlert(t *testing.T) {
+	t.Parallel()
+	server := listenEcho(t, ServerOptions{Key: protocol.GenerateKey(), MaxConnections: 1})
+	server.SetHintClassifier(func([][]byte) func() HandshakeClass { return nil })
+	server.handshakes.freeSlots = 0
+	testutil.RunInBackground(t.Context(), t, server.Serve)
+	errs := make(chan error, 2)
+	for range cap(errs) {
+		client, err := transport.NewClient(server.Endpoint(), transport.ClientOptions{})
+		testutil.RequireNoError(t, err)
+		defer client.Close()
+		go func() {
+			_, err := client.Call(transport.WithHint(t.Context(), []byte("matched"), nil), protocol.RoutePing, nil)
+			errs <- err
+		}()
+	}
+	if err := <-errs; !errors.Is(err, transport.ErrHintRefused) || !protocol.HasCode(err, protocol.CodeUnavailable) {
+		t.Errorf("error is %v; expected ErrHintRefused with code unavailable", err)
 	}
 }

@@ -35,10 +35,12 @@ type serverConn struct {
 	isQueued atomic.Bool
 	// isPrioritized says that the connection is not HandshakeOrdinary, and has not had its key exchange. Only the handshake uses class.
 	isPrioritized atomic.Bool
-	class         helloClass
-	callCount     atomic.Int64
-	lastActive    atomic.Int64 // in nanoseconds since clockOrigin
-	usage         admission.Usage
+	// hasUnansweredHints says that the ClientHello has hints, and has had neither its key exchange nor a refusal.
+	hasUnansweredHints atomic.Bool
+	class              helloClass
+	callCount          atomic.Int64
+	lastActive         atomic.Int64 // in nanoseconds since clockOrigin
+	usage              admission.Usage
 
 	// unsentBytes is the size of the waiting responses of HTTP/2 and of pipelined requests, and of the spooled ones.
 	unsentBytes atomic.Int64
@@ -77,7 +79,9 @@ func (s *Server) startConn(ctx context.Context, socket net.Conn) {
 // startClassifiedConn takes a socket that is ordinary or not yet classified.
 func (s *Server) startClassifiedConn(ctx context.Context, socket net.Conn, class helloClass) {
 	if !s.handshakes.admitsSource(getSourcePrefix(socket.RemoteAddr())) {
-		s.overloadCount.Add(1)
+		if s.overloadCount.Add(1); class.hasHints {
+			sendHintRefusal(socket)
+		}
 		_ = socket.Close()
 	} else if conn := s.addConn(ctx, socket, class); conn != nil {
 		s.handshakes.unstarted <- struct{}{}
@@ -108,6 +112,7 @@ func (s *Server) addConn(ctx context.Context, socket net.Conn, class helloClass)
 	s.conns[conn] = struct{}{}
 	s.connCount.Store(int64(len(s.conns)))
 	conn.isPrioritized.Store(class.get != nil)
+	conn.hasUnansweredHints.Store(class.hasHints)
 	conn.markActive()
 	s.goroutines.Add(1)
 	return conn

@@ -58,6 +58,7 @@ func (c *handshakeConn) runHandshake(secured *tls.Conn, timeout time.Duration) e
 	}
 	c.owner.lastActive.Store(int64(time.Since(clockOrigin) + firstCallTime))
 	c.owner.isPrioritized.Store(false)
+	c.owner.hasUnansweredHints.Store(false)
 	if c.owner.isQueued.Store(false); isHungUp(c.Conn) {
 		return io.EOF
 	}

@@ -34,6 +34,8 @@ func acceptQueued(net.Listener) net.Conn { return nil }
 
 func refuseSocket(socket net.Conn) { _ = socket.Close() }
 
+func sendHintRefusal(net.Conn) {}
+
 func resetOnClose(net.Conn) {}
 
 func peekSocket(net.Conn, []byte) []byte { return nil }

@@ -61,7 +61,9 @@ func (c *serverConn) runHandshake() (applicationProtocol string, err error) {
 	gathering := &framing.GatheringConn{Conn: admitted}
 	secured := tls.Server(gathering, server.tlsConfig)
 	if err := admitted.runHandshake(secured, server.options.IOTimeout); errors.Is(err, errHandshakeBacklog) {
-		resetOnClose(socket)
+		if resetOnClose(socket); c.hasUnansweredHints.Swap(false) {
+			sendHintRefusal(socket)
+		}
 		return "", server.recordOverload(err)
 	} else if err != nil {
 		return "", err

@@ -116,14 +116,17 @@ func (c *Client) Call(ctx context.Context, route string, request []byte) ([]byte
 func (c *Client) convertResult(ctx context.Context, route string, result response, err error) ([]byte, error) {
 	if err != nil {
 		_, hasOtherKey := errors.AsType[pinError](err)
-		isUnreachable := IsUnreachable(err)
+		isUnreachable, isHintRefused := IsUnreachable(err), isHintRefusal(err)
 		if _, refused := errors.AsType[*protocol.Error](err); !refused {
 			err = protocol.Errorf(protocol.CodeUnavailable, "call %s%s: %v", c.endpoint.URL, route, err)
 		}
-		if hasOtherKey {
+		switch {
+		case hasOtherKey:
 			err = fmt.Errorf("%w: %w", ErrKeyMismatch, err)
-		} else if isUnreachable {
+		case isUnreachable:
 			err = unreachableError{err}
+		case isHintRefused:
+			err = fmt.Errorf("%w: %w", ErrHintRefused, err)
 		}
 		return nil, cmp.Or(ctx.Err(), err)
 	}

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -11,6 +13,14 @@ import (
 
 // hintDialDelay is how long a call waits for a handshake that lacks its hint. It exceeds the two round trips of a phone.
 const hintDialDelay = 500 * time.Millisecond
+
+// ErrHintRefused says that the node has read the hints of a ClientHello, and has had no room for its connection. Nothing authenticates that.
+var ErrHintRefused = errors.New("the node is overloaded")
+
+func isHintRefusal(err error) bool {
+	alert, found := errors.AsType[*net.OpError](err)
+	return found && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(framing.AlertHintRefused).Error()
+}
 
 type hintKey struct{}
 

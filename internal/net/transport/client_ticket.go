@@ -40,7 +40,7 @@ func runHandshake(ctx context.Context, conn *tls.Conn, config *tls.Config) error
 		return err
 	}
 	socketErr, isSocketErr := errors.AsType[*net.OpError](err)
-	isInterrupted := ctx.Err() != nil || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe) ||
+	isInterrupted := ctx.Err() != nil || isHintRefusal(err) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.ErrClosedPipe) ||
 		isSocketErr && (socketErr.Op == "read" || socketErr.Op == "write")
 	if _, hasNewTicket := config.ClientSessionCache.Get(config.ServerName); isInterrupted && !hasNewTicket {
 		config.ClientSessionCache.Put(config.ServerName, ticket)

@@ -42,5 +42,6 @@ func (c *client) failDial(request *session.ReportRequest, finish func(session.Re
 		w.countEvent("dropped dial with a hint")
 		w.scheduleOn(c.process, connectMillis, func() { c.update(func() { c.core.RecordHint(w.getNow(), request) }) })
 	}
-	w.scheduleOn(c.process, connectMillis+drawElement[uint64](w.random, 1, handshakeQueueTimeoutMillis), func() { finish(session.ReportResult{IsDropped: true}) })
+	result := session.ReportResult{IsDropped: true, IsHintRefused: w.drawChance(0.7)}
+	w.scheduleOn(c.process, connectMillis+drawElement[uint64](w.random, 1, handshakeQueueTimeoutMillis), func() { finish(result) })
 }
