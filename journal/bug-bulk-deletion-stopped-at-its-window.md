@@ -15,6 +15,6 @@
 
 **Cost.** While the provider stalls, the outbox grows by 4,096 deletions for each timeout of 10 s, until the command gives up after 30 s.
 
-**Result.** The script's first run now deletes all 4,300 keys. It still exits 1, because it has no receipts.
+**Result.** The script's first run now deletes all 4,300 keys. It still exits 1, because it has no receipts. With 20,000 keys on busy cores, the rate fell from 58 to about 25 keys a second, and 13,898 were deleted after 400 s. That decline is not traced.
 
 **Tests.** `TestLongDeleteFileReachesEveryKeyWithoutAReceipt`, `TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached`.
