@@ -30,7 +30,10 @@ func TestReturningVoterCompletesAMajorityWithoutAMissedValue(t *testing.T) {
 	client.requireValue(stopped, "other", []byte("small"))
 	client.requireValue(holders[1], "key", value)
 	c.blockInboundRoutes(holders[1:])
-	waitUntil(t, "the voter has fetched the value", func() bool { return !c.getStatus(stopped).LacksValues })
+	// LacksValues alone omits a value for the first seconds after its write has applied.
+	waitUntil(t, "the voter has fetched the value", func() bool {
+		return !c.getStatus(stopped).LacksValues && !stopped.running.store.GetInventory().IsMissing(protocol.HashBytes(value))
+	})
 	client.requireValue(stopped, "key", value)
 }
 
