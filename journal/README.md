@@ -65,6 +65,13 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Overdue reports go on after the omission has ended](bug-overdue-reports-outlive-the-omission.md)
 - Bug: [A restart leaves an omitted head without a verdict](bug-restart-forgets-another-branch.md)
 - Bug: [A client drops undelivered receipts once it knows of a violation](bug-violation-drops-receipts.md)
+- Bug: [`Close` without a deadline could last 20 s](bug-close-lasts-twenty-seconds.md)
+- Bug: [A member with a full disk accused an honest provider](bug-full-disk-looks-like-another-branch.md)
+- Bug: [One busy answer of a member failed `Close`](bug-one-busy-member-fails-close.md)
+- Bug: [The read of `get --proof` was no operation](bug-proof-read-was-no-operation.md)
+- Bug: [The reports of one view waited for each other](bug-reports-of-one-view-take-turns.md)
+- Bug: [The second member got a report just after its deadline](bug-second-report-arrives-late.md)
+- Bug: [Under `require`, a victim that reached no member attested an epoch late](bug-unreachable-victim-attests-late.md)
 
 ## Servers and replication
 
@@ -102,10 +109,14 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Restored voters loaded nothing after two aggregators were rebuilt](bug-restore-needs-a-quorum-of-holders.md)
 - [What a restore of the voters cannot do](restore-limits.md)
 - Bug: [A voter on a backup of an earlier cluster never served](bug-voter-on-a-backup-of-an-earlier-cluster.md)
+- Bug: [Backups whose voters had mostly been replaced never served](bug-backups-of-replaced-voters.md)
+- Bug: [A restored session kept its receipts if two members were silent](bug-restored-receipts-behind-silent-members.md)
 
 ## Load, overload and the network
 
 - [Where the time goes with 108,000 phones](time-budget-connections.md)
+- [Convictions and recovery with 108,000 phones, after the second connection fixes](time-budget-priority.md)
+- [A victim's report passes the other sessions](view-hints.md)
 - Bug: [The client shed the read that a revocation waited for](bug-shed-lookup-fails-a-revocation.md)
 - [The order of TLS handshakes, and eviction from a full port](handshake-order.md)
 - [The limit of one process on shared connections](shared-connection-limit.md)
@@ -178,6 +189,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [With distant aggregators, a forced deletion failed every held call](bug-distant-members-failed-every-call.md)
 - Bug: [One auditor's slow, large answer holds a call](bug-slow-large-answer-holds-a-call.md)
 - [Where the time goes at Woodvale's full size](time-budget.md)
+- Bug: [Two lost ClientHellos silenced a victim for 10 to 30 s](bug-lost-hints-silence-a-victim.md)
 
 ## The ledger
 
@@ -262,6 +274,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Aggregators that restarted with silent buckets stopped `saved` for 40 s](bug-silent-bucket-delays-saved.md)
 - [Freeing space within the reserve](freeing-space.md)
 - [Every lookup of a log hash has five results](lookups-of-log-hashes.md)
+- Bug: [One damaged object under `hashes/` locked out returning clients](bug-corrupt-hash-object.md)
+- Bug: [A restarted aggregator was ready without a saved value](bug-ready-while-a-saved-value-is-lost.md)
+- Bug: [The servers' bucket kept every replaced or deleted large value](bug-servers-bucket-keeps-deleted-values.md)
 
 ## Writes and the outbox
 
@@ -332,6 +347,14 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Two clients that put and deleted one key stalled it for 4 s at a time](bug-two-writers-stall-one-key.md)
 - Bug: [The first batch of an online key applied out of order](bug-online-key-reorders-a-batch.md)
 - Bug: [A deletion took another client's unconfirmed put for its own](bug-unconfirmed-put-taken-for-own.md)
+- Bug: [Commands said that `pending cancel` stops a forced deletion](bug-advice-to-cancel-a-forced-deletion.md)
+- Bug: [A provider stopped `delete --file` after 4,096 keys](bug-bulk-deletion-stopped-at-its-window.md)
+- Bug: [A conditional deletion behind its client's refused put was not forced](bug-conditional-deletion-behind-a-refused-put.md)
+- Bug: [Under `background`, a distant client lost every attempt to delete a contended key](bug-distant-deletion-under-background.md)
+- Bug: [A deletion was forced over a put that had been confirmed 8 s before](bug-old-answer-lets-a-copy-out.md)
+- Bug: [A silent member slowed the forcing, and with the provider's help prevented it](bug-silent-member-prevents-forcing.md)
+- Bug: [Another tab's receipt ended a call that was waiting for its confirmation](bug-tab-interrupts-a-confirmation.md)
+- Bug: [Two writes without an outcome in 100,000 seeds](bug-writes-without-an-outcome-in-100000-seeds.md)
 
 ## The TypeScript SDK
 
@@ -397,6 +420,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [`get --proof` blamed the verdict for a read that never happened](bug-proof-hides-a-failed-read.md)
 - Bug: [Nodes that waited for their log answered no probe](bug-waiting-nodes-answer-no-probe.md)
 - Bug: [The limit on a YAML file bounded neither memory nor time](bug-yaml-limit-bounds-nothing.md)
+- Bug: [`status` cut off the remedy after a loss of all disks](bug-status-cuts-off-a-remedy.md)
 
 ## Handovers of aggregators
 
@@ -478,6 +502,8 @@ One file for each design decision or bug, with the options, their numbers and th
 - [A provider that applies a revocation or a policy late](late-changes-of-authority.md)
 - Bug: [Short runs never forced a stored deletion](bug-short-runs-force-no-deletion.md)
 - Bug: [A stored deletion searched every later version of its key](bug-stored-deletion-searches-every-version.md)
+- Bug: [A mirror's export had the later writes of a replaced owner key](bug-another-suspension-hides-a-withheld-policy.md)
+- Bug: [A provider could prevent the first owner policy](bug-first-policy-needed-the-provider.md)
 
 ## Migration and upgrades
 
@@ -535,6 +561,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A migration kept a thief's writes, or deleted what they had replaced](bug-migration-kept-a-replaced-keys-writes.md)
 - Bug: [After a split, restarts of the members cost confirmed writes](bug-restarts-made-a-split-undecidable.md)
 - Bug: [The trial of a migration downloaded the directory from every node](bug-trial-downloaded-from-every-node.md)
+- Bug: [A loaded upgrade served nothing for 15 s](bug-upgrade-on-a-busy-disk.md)
 
 ## Import, export, mirrors and the gateway
 
@@ -597,6 +624,7 @@ One file for each design decision or bug, with the options, their numbers and th
 
 ## Testing and method
 
+- [Forced deletions in the deterministic simulator](simulated-deletions.md)
 - Bug: [The checker refused a forced deletion, depending on the order of two operations](bug-checker-depends-on-the-order-within-a-version.md)
 - Bug: [The load's independent clients did not behave as phones](bug-load-differed-from-phones.md)
 - [The duration of CI](ci-duration.md)
@@ -650,3 +678,4 @@ One file for each design decision or bug, with the options, their numbers and th
 - [What the fixes after the fourth release cost](cost-of-the-fixes-after-0.4.md)
 - [Independent checks of the fixes after the fourth release](checks-of-the-fixes-after-0.4.md)
 - [Checks of the tests that the connection fixes changed](checks-of-the-connection-fixes.md)
+- Bug: [A test did not wait for the value that it read](bug-test-did-not-wait-for-a-value.md)

@@ -24,7 +24,7 @@ The old code made three dials for each session and second, as at full size. Of t
 | Sign for longer | A status of more than a third of the validators needs an age, because two of its three signers may be faulty |
 | **A relay passes on a quorum's signatures of any age** | Chosen. A direct check accepts five answers without an age, and these have a nonce besides. A validator that is catching up still signs nothing |
 
-The provider now chooses those five, where the client took the first five answers. To hide a final block, it needs two faulty validators and three honest ones that have not seen it. An earlier SDK rejects such a response, and goes on to the validators as before.
+The provider now chooses those five, where the client took the first five answers. To hide a final block, it needs two faulty validators and three honest ones that have not seen it. A validator without a recent final block signs the maximum lag, which counts only in a quorum, so a check that expects its refusal now fails. An earlier SDK rejects such a response, and goes on to the validators as before.
 The same change keeps a flood of the validators from failing reads while finality stalls, because a relay is exempt from their limit.
 
 Four further rules keep sessions from the validators:
