@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator"
+	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/internal/platform/durable"
 	"github.com/tallyrod/tallyrod/internal/platform/wait"
 	"github.com/tallyrod/tallyrod/protocol"
@@ -68,7 +69,9 @@ func (m *Mirror) recordMemberStatuses(group protocol.AggregatorGroup, statuses [
 	var sizes []uint64
 	var withheldCount int
 	for _, status := range statuses {
-		if status.WithheldKey != "" || status.PolicySuspension != "" {
+		// Earlier releases send no PolicySuspension.
+		isPolicySuspension := status.Suspension == audit.SuspensionPolicyWithheld || status.Suspension == audit.SuspensionUnknownPolicy
+		if status.WithheldKey != "" || status.PolicySuspension != "" || isPolicySuspension {
 			withheldCount++
 		} else if status.CosignedSize > 0 {
 			sizes = append(sizes, status.CosignedSize)

@@ -28,6 +28,8 @@ func TestTrustedSizeFollowsTheMembers(t *testing.T) {
 		{"no member answers", make([]aggregator.Status, 4), 7},
 		{"a quorum cosigns again", []aggregator.Status{deletion, {CosignedSize: 20}, {CosignedSize: 21}, {CosignedSize: 22}}, wire.MaxUint},
 		{"a policy is withheld", []aggregator.Status{policy, policy, {}, {}}, 20},
+		{"the policy has applied", []aggregator.Status{{CosignedSize: 30}, {CosignedSize: 30}, {CosignedSize: 30}, {}}, wire.MaxUint},
+		{"members without policy_suspension", []aggregator.Status{{Suspension: audit.SuspensionPolicyWithheld, CosignedSize: 30}, {Suspension: audit.SuspensionUnknownPolicy, CosignedSize: 30}, {CosignedSize: 30}, {}}, 30},
 	} {
 		var err error
 		cosignedSize, err = m.recordMemberStatuses(make(protocol.AggregatorGroup, 4), step.statuses, cosignedSize)
