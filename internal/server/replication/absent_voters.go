@@ -3,10 +3,12 @@ package replication
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -16,23 +18,29 @@ import (
 // a restore: they take a new term, and sign nothing until their log contains those of a quorum of aggregators.
 // If most voters of the disks are gone, one disk starts a new cluster of the configured voters (journal/bug-backups-of-replaced-voters.md).
 
-const refusalEarlierCluster = "this disk is of an earlier cluster, and the current one has no leader; start its other voters from newer disks, or have the owner run `tallyrod migrate`"
+const (
+	refusalEarlierCluster = "this disk is of an earlier cluster, and the current one has no leader; start its other voters from newer disks, or have the owner run `tallyrod migrate`"
+	refusalTwoClusters    = "the voters' disks are of two clusters; start those of the earlier one from newer disks, or have the owner run `tallyrod migrate`"
+)
 
 // finishIncompleteRound ends a round whose answers do not suffice by themselves.
 func (c *Core) finishIncompleteRound() {
 	r := &c.recovery
 	newest := findNewestAnswer(c.config.Key, r.answers)
 	absent, absentConfigured := c.listAbsentVoters(newest.Voters), c.listAbsentVoters(c.configured.Voters)
-	hasMajority := 2*len(absent) < len(newest.Voters)
 	// A new voter may know a later membership, in which the others here are a minority.
 	areReplaced := newest.MembershipIndex > 0 && c.configured.Version > 0 && c.configured.Version >= newest.MembershipVersion && len(absentConfigured) == 0
-	isOfEarlierCluster, hasOtherLeader, isSuperseded := c.judgeOtherCluster()
+	isOfEarlierCluster, isAbandoned, isSuperseded := c.judgeOtherCluster()
+	silent := slices.DeleteFunc(slices.Clone(absentConfigured), func(key protocol.PublicKey) bool {
+		_, found := r.otherClusterAnswers[key]
+		return found
+	})
 	switch {
-	case isOfEarlierCluster && (r.audit.HoldsSignedEntries || hasOtherLeader):
-		r.absence, r.refusal, r.isSuperseded = "", RefusalAbandoned, isSuperseded && r.audit.HoldsSignedEntries
-	case isOfEarlierCluster: // The other cluster's disks may have the only copy of a signed entry.
+	case isAbandoned:
+		r.absence, r.refusal, r.isSuperseded = "", RefusalAbandoned, isSuperseded
+	case isOfEarlierCluster: // Either cluster's disks may have the only copy of a signed entry.
 		r.absence, r.refusal = refusalEarlierCluster, ""
-	case areReplaced && hasMajority && r.audit.HoldsSignedEntries:
+	case areReplaced && c.hasAnswerMajority(newest.Voters) && r.audit.HoldsSignedEntries:
 		outcome := evaluateAnswers(c.config.Key, r.answers, absent...)
 		c.finishRound(outcome, r.outcome == nil || outcome.floor.IsBefore(r.outcome.floor))
 	case r.outcome != nil || len(absent) == 0:
@@ -44,6 +52,10 @@ func (c *Core) finishIncompleteRound() {
 		r.absence = fmt.Sprintf("start the replaced voters of this disk again, or remove them from `peers` if they are gone for good, or have the owner run `tallyrod migrate`; no answer from %s", absent)
 	case areReplaced:
 		r.absence = fmt.Sprintf("start the replaced voters of this disk again, or have the owner run `tallyrod migrate`; no answer from %s", absent)
+	case len(silent) == 0 && len(absentConfigured) > 0:
+		r.absence = refusalTwoClusters
+	case len(silent) < len(absentConfigured): // A voter of another cluster may have the current disk.
+		r.absence = fmt.Sprintf("the voters' disks are of two clusters, and recovery needs every voter: start each, or have the owner run `tallyrod migrate`; no answer from %s", silent)
 	case r.audit.HoldsSignedEntries:
 		r.absence = fmt.Sprintf("recovery needs every voter: start each, on an empty disk if necessary, or replace it in `voters` if its node.key is lost; no answer from %s", absent)
 	default:
@@ -51,21 +63,101 @@ func (c *Core) finishIncompleteRound() {
 	}
 }
 
-// judgeOtherCluster reports whether this disk is of an earlier cluster: every configured voter has answered, and they are the voters of
-// another cluster but not of this one. As after a restore, the disk is superseded if one of that cluster has a store at least as large.
-func (c *Core) judgeOtherCluster() (isOfEarlierCluster, hasOtherLeader, isSuperseded bool) {
+// judgeOtherCluster reports whether this disk is of an earlier cluster than that of some configured voters, and whether it is abandoned.
+// As after a restore, the disk is superseded if one of the later cluster has a store at least as large.
+func (c *Core) judgeOtherCluster() (isOfEarlierCluster, isAbandoned, isSuperseded bool) {
 	r := &c.recovery
-	if r.outcome != nil || c.applied.Index == 0 || hasSameKeys(findNewestAnswer(c.config.Key, r.answers).Voters, c.configured.Voters) {
+	if r.outcome != nil || c.applied.Index == 0 {
 		return false, false, false
 	}
-	for _, key := range c.listAbsentVoters(c.configured.Voters) {
+	// If both clusters have the configured voters, the later log decides, as between two histories of one cluster.
+	voterAnswers := c.selectVoterAnswers()
+	hasConfiguredVoters := hasSameKeys(findNewestAnswer(c.config.Key, voterAnswers).Voters, c.configured.Voters)
+	var floor Position
+	for _, answer := range voterAnswers {
+		if floor.IsBefore(answer.State.Last) {
+			floor = answer.State.Last
+		}
+	}
+	absent, otherCount, hasOtherLeader := c.listAbsentVoters(c.configured.Voters), 0, false
+	for _, key := range absent {
 		answer, found := r.otherClusterAnswers[key]
 		if !found || !hasSameKeys(answer.Voters, c.configured.Voters) {
-			return false, false, false
+			continue
 		}
-		isOfEarlierCluster, hasOtherLeader, isSuperseded = true, hasOtherLeader || answer.State.Leader == key, isSuperseded || answer.LogSize >= r.audit.LogSize
+		otherCount, hasOtherLeader = otherCount+1, hasOtherLeader || answer.State.Leader == key
+		if !hasConfiguredVoters || floor.IsBefore(answer.State.Last) {
+			isOfEarlierCluster, isSuperseded = true, isSuperseded || (r.audit.HoldsSignedEntries && answer.LogSize >= r.audit.LogSize)
+		}
 	}
-	return isOfEarlierCluster, hasOtherLeader, isSuperseded
+	isOtherRunning := hasOtherLeader && 2*otherCount > len(c.configured.Voters)
+	if otherCount < len(absent) || !isOfEarlierCluster {
+		return isOtherRunning, isOtherRunning, false // Otherwise this disk or a silent voter's may be the only current one.
+	}
+	// RefusalAbandoned advises emptying the other disks, which only a disk with replaced voters and a larger store needs.
+	return true, hasOtherLeader || isSuperseded || (r.audit.HoldsSignedEntries && !hasConfiguredVoters), isSuperseded
+}
+
+// detectLaterCluster takes a message with the tag of another cluster. A read replica that has kept running sends no query, so only
+// a configured voter's heartbeat of a later term shows it that the voters have started that cluster.
+func (c *Core) detectLaterCluster(from protocol.PublicKey, route string, tagged []byte) {
+	if c.raft == nil || c.isVoter() || c.isConfiguredVoter() || !slices.Contains(c.configured.Voters, from) || route != RouteRaft || len(tagged) < ClusterTagBytes {
+		return
+	}
+	message := new(raftpb.Message)
+	if proto.Unmarshal(tagged[:len(tagged)-ClusterTagBytes], message) == nil && message.GetType() == raftpb.MsgHeartbeat && message.GetTerm() > c.state.Term {
+		c.recovery.conflict = c.applied.Position
+	}
+}
+
+// selectVoterAnswers returns the round's answers of this replica and of the configured voters.
+func (c *Core) selectVoterAnswers() map[protocol.PublicKey]recoveryAnswer {
+	answers := maps.Clone(c.recovery.answers)
+	maps.DeleteFunc(answers, func(key protocol.PublicKey, _ recoveryAnswer) bool {
+		return key != c.config.Key && !slices.Contains(c.configured.Voters, key)
+	})
+	return answers
+}
+
+// discardLostMemberships removes the answers of read replicas whose MembershipIndex is beyond every voter's log, if most voters of the
+// stores are absent. Raft would run with the stored voters and elect no leader. The round continues as if those replicas were down.
+func (c *Core) discardLostMemberships() {
+	r := &c.recovery
+	if r.outcome != nil || len(c.listAbsentVoters(c.configured.Voters)) > 0 {
+		return
+	}
+	voterAnswers := c.selectVoterAnswers()
+	stored := findNewestAnswer(c.config.Key, voterAnswers)
+	if stored.MembershipIndex == 0 || c.hasAnswerMajority(stored.Voters) {
+		return
+	}
+	var lastIndex uint64
+	for _, answer := range voterAnswers {
+		lastIndex = max(lastIndex, answer.State.Last.Index)
+	}
+	remaining := maps.Clone(r.answers)
+	maps.DeleteFunc(remaining, func(key protocol.PublicKey, answer recoveryAnswer) bool {
+		// An answer with an absent majority or a later version may be of a cluster that still runs.
+		return answer.MembershipIndex > lastIndex && !slices.Contains(stored.Voters, key) && !slices.Contains(answer.Voters, key) &&
+			c.hasAnswerMajority(answer.Voters) && answer.MembershipVersion <= c.configured.Version
+	})
+	r.answers = remaining
+}
+
+func (c *Core) hasAnswerMajority(voters []protocol.PublicKey) bool {
+	return 2*len(c.listAbsentVoters(voters)) < len(voters)
+}
+
+// preferClusterOfVoter makes an empty replica follow the ClusterID of a configured voter, also if a read replica of another cluster has answered first.
+func (c *Core) preferClusterOfVoter(from protocol.PublicKey, answer *recoveryAnswer) {
+	r := &c.recovery
+	if r.outcome != nil || !slices.Contains(c.configured.Voters, from) || !c.isOfOtherCluster(answer) ||
+		findNewestAnswer(c.config.Key, c.selectVoterAnswers()).MembershipIndex > 0 {
+		return
+	}
+	maps.DeleteFunc(r.answers, func(key protocol.PublicKey, earlier recoveryAnswer) bool {
+		return earlier.MembershipIndex > 0 && !slices.Contains(earlier.Voters, key)
+	})
 }
 
 // canStartCluster reports whether this disk is the one from which the configured voters, which have all answered, continue
@@ -81,6 +173,9 @@ func (c *Core) canStartCluster(absentVoters []protocol.PublicKey) bool {
 		order := cmp.Or(cmp.Compare(answer.MembershipIndex, own.MembershipIndex), cmp.Compare(answer.LogSize, own.LogSize), CompareKeys(key, c.config.Key))
 		if order > 0 || !answer.State.IsRecovering || (answer.MembershipIndex == 0 && !hasSameKeys(answer.Voters, c.configured.Voters)) {
 			return false
+		}
+		if answer.MembershipIndex > 0 && !answer.HoldsSignedEntries {
+			return false // Its LogSize may be unset, and no other store would supersede it.
 		}
 	}
 	// An unapplied change would replace the new membership.

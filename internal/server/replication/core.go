@@ -192,6 +192,7 @@ func (c *Core) Tick(now time.Duration, hasHistory bool) {
 func (c *Core) Receive(now time.Duration, from protocol.PublicKey, route string, data []byte) {
 	data, isOwnCluster := c.clusterID.CutTag(data)
 	if !isOwnCluster {
+		c.detectLaterCluster(from, route, data)
 		return
 	}
 	if c.now = now; c.health.voters[from] != nil {

@@ -1,7 +1,11 @@
 package replication
 
 import (
+	"fmt"
+	"strings"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -22,7 +26,7 @@ func TestVoterOnABackupOfAnEarlierClusterRecovers(t *testing.T) {
 		"it signs so, and has a leader":  {ownVoters: "abc", otherVoters: "abn", otherLogSize: 50, signsUnconfirmed: true, isLeading: true, isAbandoned: true},
 		"a configured voter is silent":   {ownVoters: "abc", otherVoters: "abn", otherLogSize: 50, isPeerSilent: true},
 		"other cluster has other voters": {ownVoters: "abc", otherVoters: "xyn", otherLogSize: 50},
-		"own cluster has the new voters": {ownVoters: "abn", otherVoters: "abn", otherLogSize: 50},
+		"own cluster has the new voters": {ownVoters: "abn", otherVoters: "abn", otherLogSize: 50, isAbandoned: true, isSuperseded: true},
 	} {
 		audit := AuditState{HoldsSignedEntries: !test.signsUnconfirmed, LogSize: 50}
 		restored, peer := newRestoredCore(t, 'a', 2, 5, configured, audit), newRestoredCore(t, 'b', 2, 5, configured, audit)
@@ -44,6 +48,77 @@ func TestVoterOnABackupOfAnEarlierClusterRecovers(t *testing.T) {
 			t.Errorf("%s: IsAbandoned is %t, IsSuperseded is %t, the refusal is %q and the outcome is %v", name, status.IsAbandoned, status.IsSuperseded, status.RecoveryRefusal, restored.recovery.outcome)
 		} else if test.signsUnconfirmed && !test.isAbandoned && status.RecoveryRefusal != refusalEarlierCluster {
 			t.Errorf("%s: the refusal is %q; expected %q", name, status.RecoveryRefusal, refusalEarlierCluster)
+		}
+	}
+}
+
+// newCoreOfCluster returns a core whose disk has the voters a, b and n at Raft index 2, in the cluster that firstVoters have started.
+func newCoreOfCluster(t *testing.T, name byte, firstVoters string, term uint64, audit AuditState) *recoveringCore {
+	configured := Membership{Version: 2, Voters: makeKeys("abn"), ReadReplicas: makeKeys("r")}
+	c := newRestoredCore(t, name, term, 5, configured, audit)
+	c.setApplied(Applied{Position{term, 2}, 2, configured, deriveClusterID(protocol.Hash{}, makeKeys(firstVoters))})
+	return c
+}
+
+// Both clusters have the configured voters. The own log has term 5 and 50 entries.
+func TestDiskOfAnotherClusterWithTheSameVotersYieldsOnlyToALaterOne(t *testing.T) {
+	for name, test := range map[string]struct {
+		own                         byte
+		ownPeers, otherPeers        string
+		otherTerm, otherLogSize     uint64
+		isLeading, signsUnconfirmed bool
+		expectedRefusal             string
+		isSuperseded                bool
+	}{
+		"other has a leader":               {own: 'a', otherPeers: "bn", otherTerm: 7, isLeading: true, expectedRefusal: RefusalAbandoned},
+		"leader with a lower term":         {own: 'a', otherPeers: "bn", otherTerm: 3, isLeading: true, expectedRefusal: RefusalAbandoned},
+		"leader that signs unconfirmed":    {own: 'a', otherPeers: "bn", otherTerm: 7, otherLogSize: 50, isLeading: true, signsUnconfirmed: true, expectedRefusal: RefusalAbandoned},
+		"read replica":                     {own: 'r', otherPeers: "abn", otherTerm: 7, isLeading: true, expectedRefusal: RefusalAbandoned},
+		"read replica, one voter silent":   {own: 'r', otherPeers: "bn", otherTerm: 7, isLeading: true, expectedRefusal: RefusalAbandoned},
+		"later log, equal size":            {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 50, expectedRefusal: RefusalAbandoned, isSuperseded: true},
+		"later log, smaller store":         {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 49, expectedRefusal: refusalEarlierCluster},
+		"later log that signs unconfirmed": {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 50, signsUnconfirmed: true, expectedRefusal: refusalEarlierCluster},
+		"earlier log, larger store":        {own: 'a', otherPeers: "bn", otherTerm: 3, otherLogSize: 60, expectedRefusal: refusalTwoClusters},
+		"equal log":                        {own: 'a', otherPeers: "bn", otherTerm: 5, otherLogSize: 50, expectedRefusal: refusalTwoClusters},
+		"leader without a majority":        {own: 'a', otherPeers: "n", otherTerm: 7, otherLogSize: 50, isLeading: true, expectedRefusal: fmt.Sprintf("start each, or have the owner run `tallyrod migrate`; no answer from %s", makeKeys("b"))},
+	} {
+		audit := AuditState{HoldsSignedEntries: !test.signsUnconfirmed, LogSize: 50}
+		var peers []*recoveringCore
+		for _, peerName := range []byte(test.ownPeers) {
+			peers = append(peers, newCoreOfCluster(t, peerName, "abc", 5, audit))
+		}
+		for _, peerName := range []byte(test.otherPeers) {
+			peer := newCoreOfCluster(t, peerName, "abn", test.otherTerm, AuditState{HoldsSignedEntries: audit.HoldsSignedEntries, LogSize: test.otherLogSize})
+			if peers = append(peers, peer); test.isLeading && peerName == 'n' {
+				peer.startRaft(peer.config.HardState)
+				peer.state.Leader, peer.state.IsRecovering = peer.config.Key, false
+			}
+		}
+		c := newCoreOfCluster(t, test.own, "abc", 5, audit)
+		c.runRounds(peers...)
+		if status := c.GetStatus(); !strings.HasSuffix(status.RecoveryRefusal, test.expectedRefusal) || status.IsSuperseded != test.isSuperseded || c.recovery.outcome != nil {
+			t.Errorf("%s: the refusal is %q, IsSuperseded is %t and the outcome is %v; expected %q", name, status.RecoveryRefusal, status.IsSuperseded, c.recovery.outcome, test.expectedRefusal)
+		}
+	}
+}
+
+func TestRunningReadReplicaDetectsALaterCluster(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, sender byte
+		term        uint64
+		isAbandoned bool
+	}{
+		"later term":         {'r', 'n', 7, true},
+		"earlier term":       {'r', 'n', 3, false},
+		"sender is no voter": {'r', 'c', 7, false},
+		"receiver votes":     {'a', 'n', 7, false},
+	} {
+		c := newCoreOfCluster(t, test.own, "abc", 5, AuditState{HoldsSignedEntries: true})
+		c.startRaft(c.config.HardState)
+		heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(getID(test.sender)), To: &c.id, Term: &test.term}
+		c.Receive(0, protocol.PublicKey{test.sender}, RouteRaft, deriveClusterID(protocol.Hash{}, makeKeys("abn")).AppendTag(encodeRaftMessage(heartbeat)))
+		if status := c.GetStatus(); status.IsAbandoned != test.isAbandoned || status.IsSuperseded || status.Term != 5 {
+			t.Errorf("%s: IsAbandoned is %t, IsSuperseded is %t and Term is %d", name, status.IsAbandoned, status.IsSuperseded, status.Term)
 		}
 	}
 }

@@ -75,8 +75,9 @@ type recoveryAnswer struct {
 	MembershipVersion uint64
 	// ContradictsCommit says that the log has another entry at the index of the request's Committed.
 	ContradictsCommit bool
-	// LogSize is that of AuditState.
-	LogSize uint64
+	// LogSize and HoldsSignedEntries are those of AuditState. Both are zero until the replica has its first one.
+	LogSize            uint64
+	HoldsSignedEntries bool
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -109,7 +110,7 @@ type recovery struct {
 	awaitsFirstVoters bool
 	// awaitsMembership pauses the rounds until the task of startClusterFromStore has finished.
 	awaitsMembership bool
-	// conflict is an applied position at which a leader's log has another entry, or zero.
+	// conflict is an applied position at which a leader's log has another entry or is of another cluster, or zero.
 	conflict Position
 	// committed is that of the requests.
 	committed Position
@@ -168,7 +169,8 @@ func (c *Core) makeRecoveryAnswer() recoveryAnswer {
 	answer := recoveryAnswer{
 		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
 		ClusterID: c.clusterID, LogID: c.config.LogID, MembershipVersion: c.membership.Version, LogSize: c.recovery.audit.LogSize,
-		HasLostState: c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
+		HasLostState:       c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
+		HoldsSignedEntries: c.recovery.audit.HoldsSignedEntries,
 	}
 	if answer.MembershipIndex == 0 {
 		answer.Voters = c.configured.Voters
@@ -257,7 +259,8 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 	var answer recoveryAnswer
 	if cbor.Unmarshal(data, &answer) != nil || c.isOtherLog(answer.LogID) {
 		return
-	} else if c.isOfOtherCluster(&answer) {
+	}
+	if c.preferClusterOfVoter(query.To, &answer); c.isOfOtherCluster(&answer) {
 		r.otherClusterAnswers[query.To] = answer
 		return
 	}
@@ -268,6 +271,7 @@ func (c *Core) AddRecoveryAnswer(now time.Duration, query Query, data []byte) {
 	}
 	c.incarnations.merge(answer.Incarnations)
 	r.answers[query.To] = answer
+	c.discardLostMemberships()
 	if outcome := evaluateAnswers(c.config.Key, r.answers); outcome != nil {
 		c.finishRound(outcome, false)
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,6 +51,10 @@ func TestOnlyOneStoreStartsAClusterAndOnlyWithoutRisk(t *testing.T) {
 			peer.setApplied(restored.applied)
 			peer.recovery.audit.LogSize++
 		}, false},
+		"peer has no AuditState yet": {func(restored, peer *recoveringCore) {
+			peer.setApplied(restored.applied)
+			peer.SetAuditState(AuditState{})
+		}, false},
 		"peer is running": {func(restored, peer *recoveringCore) {
 			peer.setApplied(restored.applied)
 			peer.recovery.audit.LogSize, peer.state.IsRecovering = 0, false
@@ -82,4 +87,39 @@ func TestBackupFromDuringAReplacementRecoversWithoutItsVoters(t *testing.T) {
 		err = fmt.Errorf("every configured voter has answered, and the refusal is %q; expected an outcome", restored.GetStatus().RecoveryRefusal)
 	}
 	testutil.ExpectFailure(t, err)
+}
+
+// Read replica r has kept its disk, which has the changes from the voters a, b and c of a's backup.
+func TestReadReplicaDoesNotBlockARestoreFromReplacedVoters(t *testing.T) {
+	for name, test := range map[string]struct {
+		replicaVoters  string
+		replicaVersion uint64
+		isStarted      bool
+	}{
+		"configured voters": {"amn", 2, true},
+		"one change":        {"amc", 2, true},
+		"later version":     {"amx", 3, false},
+	} {
+		for _, answersFirst := range []bool{false, true} {
+			configured, audit := Membership{Version: 2, Voters: makeKeys("amn"), ReadReplicas: makeKeys("r")}, AuditState{HoldsSignedEntries: true, LogSize: 50}
+			cores := []*recoveringCore{newRestoredCore(t, 'r', 2, 20, configured, audit)}
+			cores[0].setApplied(Applied{Position: Position{2, 20}, MembershipIndex: 15, Membership: Membership{Version: test.replicaVersion, Voters: makeKeys(test.replicaVoters)}})
+			for _, key := range configured.Voters {
+				c := newRestoredCore(t, key[0], 2, map[byte]uint64{'a': 5}[key[0]], configured, audit)
+				if cores = append(cores, c); answersFirst {
+					slices.Reverse(c.configured.peers)
+				}
+			}
+			// The empty voter m runs its rounds before and after a has started the cluster.
+			restored, empty := cores[1], cores[2]
+			for _, c := range []*recoveringCore{empty, restored, empty} {
+				c.runRounds(cores...)
+			}
+			for _, c := range []*recoveringCore{restored, empty} {
+				if isStarted := c.clusterID == deriveClusterID(protocol.Hash{}, configured.Voters) && c.recovery.outcome != nil; isStarted != test.isStarted {
+					t.Errorf("%s, answersFirst %t: voter %c has the ClusterID %x and the outcome %v", name, answersFirst, c.config.Key[0], c.clusterID, c.recovery.outcome)
+				}
+			}
+		}
+	}
 }
