@@ -68,7 +68,8 @@
 //     version gets its record together with its copy, and has no ordinary signature while that copy can apply. Once the members have seen
 //     that copy, and if the caller still waits, it is signed again without a limit.
 //  11. Duration. A deletion is forced for as long as it is pending or its receipt is unconfirmed, whatever becomes of its call. While an
-//     earlier deletion of the key is forced and its caller waits, a later one gets no copy.
+//     earlier deletion of the key is forced and its caller waits, a later one gets no copy. That wait ends once the members show a version above
+//     the limit of the earlier copy and the limit cannot rise, as when that deletion has applied and another write has followed it.
 //  12. At most once. All copies of a deletion have one version, until a confirmed log shows that none can apply. The limit passes no version that
 //     an ordinary signature may hold, and the ordinary version stays between the two. A conditional deletion's copy skips no version. Without a
 //     caller, a copy is signed or offered only directly after 2f+1 members have shown a version that the call knew, or an earlier write of the

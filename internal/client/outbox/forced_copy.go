@@ -111,6 +111,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	switch {
 	case previous != nil && *next == *previous:
 		f.mayOffer = !f.isAcknowledged
+		f.isCopyStale = f.isCopyStale || (isOffered && next.MaxChainStart > 0 && state.Version > next.MaxChainStart)
 	case isOffered && f.isAcknowledged && next.MaxChainStart > 0 && (isNewlyAcknowledged || state.Version <= previous.MaxChainStart):
 		// Members also acknowledge a void copy until a confirmed head drops it. So the limit still rises, but only once in each poll interval.
 	default:
@@ -321,7 +322,7 @@ func (o *Outbox) recordCopy(f *forcing, signed *protocol.Write, claimedVersion u
 	}
 	o.markDirty(f.write)
 	o.unstored = append(o.unstored, stateChange{hasCopy: true})
-	f.commitCount, f.mayOffer, f.isAcknowledged = o.CountChanges(), true, false
+	f.commitCount, f.mayOffer, f.isAcknowledged, f.isCopyStale = o.CountChanges(), true, false, false
 }
 
 // findUnresolvedCopy returns the earliest unresolved write of the queue that has a copy, or nil.
@@ -343,7 +344,7 @@ func (q *keyQueue) awaitsCopy() bool {
 // clearCopy takes the fact that the copy of own has not applied, and cannot apply.
 func (o *Outbox) clearCopy(own *write) {
 	if own.ForcedCopy, own.IsForcedOnly = nil, false; own.forcing != nil {
-		own.forcing.isAcknowledged, own.forcing.mayOffer = false, false
+		own.forcing.isAcknowledged, own.forcing.mayOffer, own.forcing.isCopyStale = false, false, false
 	}
 	o.markDirty(own)
 }

@@ -584,6 +584,45 @@ func TestLaterDeletionDoesNotWaitForAVoidCopy(t *testing.T) {
 	h.expectEntries("[first a b deleted]")
 }
 
+// The provider applies the first deletion, before or after the members have its copy, and withholds the response.
+func TestLaterDeletionDoesNotWaitForAnAppliedOne(t *testing.T) {
+	for _, hasCopy := range []bool{false, true} {
+		h := newForcingHarness(t)
+		h.keepsVoidCopies = hasCopy
+		first, _ := h.startDeletion(true)
+		if hasCopy {
+			h.forceFor(4 * time.Second)
+		}
+		h.replayReceived()
+		h.writeAsOtherClient("key", "second")
+		h.handle(outbox.VersionRead{Key: "key", Version: 3})
+		second, _ := h.startDeletion(false)
+		h.forceFor(4 * time.Second)
+		h.expectError(h.endCall(second).Err, clienterror.ErrDeletionForced)
+		h.applyCopies()
+		h.writeAsOtherClient("key", "later")
+		h.forceFor(4 * time.Second)
+		result := h.finishCall(first)[0]
+		h.expectError(result.Err, nil)
+		h.expectEqual("version of the first deletion", result.Write.Version, 2)
+		h.expectEntries("[first deleted second deleted later]")
+	}
+}
+
+// The first copy is void until its limit has passed the version that another client holds.
+func TestLaterDeletionWaitsWhileAnEarlierOneRaisesItsLimit(t *testing.T) {
+	h := newForcingHarness(t)
+	_, firstID := h.startDeletion(true)
+	h.writeAsOtherClient("key", "a")
+	h.writeAsOtherClient("key", "b")
+	h.startDeletion(false)
+	h.forceFor(5 * time.Second)
+	for _, offered := range h.offered {
+		h.expectEqual("the copy is of the first deletion", offered.OperationID == firstID, true)
+	}
+	h.expectEntries("[first a b deleted]")
+}
+
 // The provider applies the second copy first, and then another client writes the key.
 func TestEarlierCopyCannotApplyAfterALaterOne(t *testing.T) {
 	h := newForcingHarness(t)

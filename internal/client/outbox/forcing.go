@@ -33,6 +33,8 @@ type forcing struct {
 	mayOffer bool
 	// isAcknowledged says that 2f+1 members hold the present copy, or have its version.
 	isAcknowledged bool
+	// isCopyStale says that the key's version has exceeded the limit of the present copy, and that the answer to its offer could not raise that limit.
+	isCopyStale bool
 	// isIdle says that the latest answer has left nothing to offer. isUnanswered says that the latest offer got no quorum of responses.
 	isIdle, isUnanswered  bool
 	hasStarted, isRemoved bool
@@ -139,11 +141,12 @@ func (o *Outbox) settleForcings(queue *keyQueue) {
 }
 
 // followsAnotherDeletion reports whether an earlier deletion of the key, whose caller waits, is being forced. That protects the key, and keeps the two in order.
+// One with a stale copy protects nothing: its ordinary signature may have applied, and another write has followed.
 func (o *Outbox) followsAnotherDeletion(f *forcing) bool {
 	for _, earlier := range f.queue.forcings {
 		if earlier == f {
 			break
-		} else if earlier.getCaller() != nil && !earlier.isIdle && o.isForcible(earlier) {
+		} else if earlier.getCaller() != nil && !earlier.isIdle && !earlier.isCopyStale && o.isForcible(earlier) {
 			return f.getCopy() == nil
 		}
 	}

@@ -50,7 +50,7 @@ func (e LogReplaced) apply(o *Outbox) {
 	}
 	o.config.Log = e.Log
 	for _, f := range o.forcings {
-		f.isAcknowledged, f.isIdle, f.mayOffer, f.claimedVersion = false, false, false, 0
+		f.isAcknowledged, f.isIdle, f.isCopyStale, f.mayOffer, f.claimedVersion = false, false, false, false, 0
 	}
 	for _, own := range o.writes {
 		o.trackDeletion(own, o.config.ForceDelay)

@@ -24,6 +24,8 @@ var forcedCopyMutants = map[string][]patch{
 	"11_stored_deletion_is_not_forced":         {{outboxPath + "table.go", "o.trackDeletion(loaded, o.config.MinForceDelay/2)", ""}},
 	"11_unconfirmed_receipt_ends_the_forcing":  {{forcingPath, "(own.State != Pending && !own.awaitsConfirmation())", "own.State != Pending"}},
 	"11_copy_without_a_signature_is_kept":      {{forcedCopyPath, "next.Signature != (protocol.Signature{}) {", "true {"}},
+	"11_applied_deletion_blocks_a_later_one":   {{forcingPath, " && !earlier.isCopyStale", ""}},
+	"11_copy_is_stale_before_its_offer":        {{forcedCopyPath, "f.isCopyStale = o.CountChanges(), true, false, false", "f.isCopyStale = o.CountChanges(), true, false, claimedVersion > signed.MaxChainStart"}},
 	"12_limit_ignores_chained_signatures":      {{forcedCopyPath, "{sent, r.ChainedVersions, r.CopyVersions}", "{sent, r.CopyVersions}"}},
 	"12_limit_passes_the_ordinary_deletion":    {{forcedCopyPath, "if r.HasOperation {", "if false {"}},
 	"12_successor_gets_another_version":        {{forcedCopyPath, "cmp.Or(f.getCopy().GetVersion(),", "cmp.Or(f.findCopy(state.WriteNonce).GetVersion(),"}, {forcedCopyPath, "state.Version >= previous.Version:", "false:"}},

@@ -124,6 +124,29 @@ test("a deletion is forced after its call has ended, and then cannot be canceled
   await assert.rejects(writer.cancelWrite((await outcome).write, { signal }), { code: "unknown_outcome", message: /cannot be canceled/ });
 });
 
+test("a deletion is forced while the caller of an earlier, applied one waits", async (context) => {
+  const [{ signal }, key] = [context, "demo/deleted-twice"];
+  let mode: "healthy" | "withholding" | "blocked" = "healthy";
+  const transport = interceptRequests(async (request, forward) => {
+    if (mode === "healthy" || !devnet.genesis.log.servers.some(({ url }) => request.url.startsWith(url))) return forward();
+    if (mode === "withholding" && request.url.endsWith("write")) await forward();
+    return waitForAbort(request);
+  });
+  const [writer, other] = await Promise.all([openTestClient(context, devnet, { transport }), openTestClient(context, devnet, {})]);
+  const isDeleted = async () => !(await other.get(key)).found;
+  await writer.put(key, "first");
+  mode = "withholding";
+  const deadline = new AbortController();
+  const outcomes = [writer.delete(key, deadline).catch((error: unknown) => error)];
+  await waitUntil("the first deletion", isDeleted);
+  mode = "blocked";
+  assert.equal((await other.put(key, "second", { signal })).version, 3);
+  outcomes.push(writer.delete(key, deadline).catch((error: unknown) => error));
+  await waitUntil("the second deletion", isDeleted);
+  deadline.abort();
+  for (const error of await Promise.all(outcomes)) assert.ok(error instanceof UnknownOutcomeError, String(error));
+});
+
 test("a running deletion that is canceled is not forced", async (context) => {
   const [key, interruption] = ["demo/canceled", new AbortController()];
   const offeredCopies: Write[] = [];

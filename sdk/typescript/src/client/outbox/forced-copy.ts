@@ -123,8 +123,10 @@ export function recordMemberAnswer(outbox: Outbox, forcing: Forcing, round: Forc
   if (!planned) return;
   // Members also acknowledge a void copy until a confirmed head drops it. So the limit still rises, but only once in each poll interval.
   const isHeld = isOffered && forcing.isAcknowledged && (isNewlyAcknowledged ? true : state.version <= (previous.maxChainStart ?? 0));
-  if (previous && isSameWrite({ ...planned, signature: previous.signature }, previous)) forcing.mayOffer = !forcing.isAcknowledged;
-  else if (!isHeld || !planned.maxChainStart) {
+  if (previous && isSameWrite({ ...planned, signature: previous.signature }, previous)) {
+    forcing.mayOffer = !forcing.isAcknowledged;
+    forcing.isCopyStale ||= isOffered && state.version > (previous.maxChainStart ?? Infinity);
+  } else if (!isHeld || !planned.maxChainStart) {
     const signed = { ...planned, signature: outbox.getSignature(planned) };
     if (isSigned({ write: signed })) recordCopy(outbox, forcing, signed, state.version);
   }
@@ -272,7 +274,7 @@ function recordCopy(outbox: Outbox, forcing: Forcing, signed: Write, claimedVers
   own.isForcedOnly &&= signed.binding?.nonce === binding?.nonce && signed.binding?.originGeneration === binding?.originGeneration;
   if (own.isForcedOnly) own.write = { ...own.write, registrationVersion: signed.registrationVersion };
   outbox.dirtyWrites.add(own);
-  [forcing.mayOffer, forcing.isAcknowledged] = [true, false];
+  [forcing.mayOffer, forcing.isAcknowledged, forcing.isCopyStale] = [true, false, false];
 }
 
 /** Returns the unresolved writes of `queue` that have a copy. */
@@ -289,7 +291,7 @@ export function awaitsCopy(queue: KeyQueue): boolean {
 /** Takes the fact that the copy of `own` has not applied, and cannot apply. */
 export function clearCopy(outbox: Outbox, own: OwnWrite): void {
   [own.forcedCopy, own.isForcedOnly] = [undefined, false];
-  if (own.forcing) own.forcing.isAcknowledged = own.forcing.mayOffer = false;
+  if (own.forcing) own.forcing.isAcknowledged = own.forcing.mayOffer = own.forcing.isCopyStale = false;
   outbox.dirtyWrites.add(own);
 }
 

@@ -44,6 +44,8 @@ export interface Forcing extends Backoff {
   mayOffer?: boolean;
   /** Says that 2f + 1 members hold the present copy, or have its version. */
   isAcknowledged?: boolean;
+  /** Says that the key's version has exceeded the limit of the present copy, and that the answer to its offer could not raise that limit. */
+  isCopyStale?: boolean;
   /** Says that the latest answer has left nothing to offer. */
   isIdle?: boolean;
   /** Says that the latest offer got no quorum of responses. */
@@ -126,10 +128,13 @@ export function settleForcings(outbox: Outbox, queue: KeyQueue): void {
   });
 }
 
-/** Reports whether an earlier deletion of the key, whose caller waits, is being forced. That protects the key, and keeps the two in order. */
+/**
+ * Reports whether an earlier deletion of the key, whose caller waits, is being forced. That protects the key, and keeps the two in order.
+ * One with a stale copy protects nothing: its ordinary signature may have applied, and another write has followed.
+ */
 export function followsAnotherDeletion(outbox: Outbox, forcing: Forcing): boolean {
   const first = forcing.keyQueue.forcings.find(
-    (other) => other === forcing || (getCaller(other) && !other.isIdle && isForcible(outbox, other)),
+    (other) => other === forcing || (getCaller(other) && !other.isIdle && !other.isCopyStale && isForcible(outbox, other)),
   );
   return (first ?? forcing) !== forcing && !forcing.ownWrite?.forcedCopy;
 }

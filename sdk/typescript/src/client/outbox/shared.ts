@@ -39,7 +39,7 @@ export function mergeRecords(outbox: Outbox, changed: Map<Hex, WriteRecord | und
     if (own && !own.receipt) own.isSentElsewhere = record.receipt !== undefined;
     if (own && !isSameWrite(own.write, record.write)) own.isRefused = false; // The refusal was of another signature.
     if (own?.forcing && own.forcedCopy?.signature !== record.forcedCopy?.signature)
-      own.forcing.isAcknowledged = own.forcing.mayOffer = false;
+      own.forcing.isAcknowledged = own.forcing.mayOffer = own.forcing.isCopyStale = false;
     if (own && record.isStopped && !own.isStopped)
       own.problem = (record.isCanceled ? createWithdrawalError : createConflictError)(record.write);
   }

@@ -35,7 +35,7 @@ export function replaceLog(outbox: Outbox, logId: Hex, binding: Binding | undefi
   }
   for (const call of outbox.runningCalls) call.copiedRecord = undefined;
   for (const forcing of outbox.forcings)
-    Object.assign(forcing, { isAcknowledged: false, isIdle: false, mayOffer: false, claimedVersion: 0 });
+    Object.assign(forcing, { isAcknowledged: false, isIdle: false, isCopyStale: false, mayOffer: false, claimedVersion: 0 });
 }
 
 /**
