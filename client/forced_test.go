@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -51,6 +52,24 @@ func TestDeletionIsForcedWithASlowQuorumAndAShortRoundTrip(t *testing.T) {
 	}), members[2])
 	_, err := f.newClient(client.Options{Publisher: "alice"}).Delete(f.ctx, "alice/key")
 	expectError(t, err, client.ErrDeletionForced)
+}
+
+// A round ends 2.75 s after its start, and the one claim of the record that it has by then may be a faulty member's.
+func TestDeletionIsForcedWithALyingALaggingAndASlowMember(t *testing.T) {
+	f := newFixture(t)
+	servers, members := f.startForcingLog(time.Microsecond, 0, 0, 1, 1)
+	f.intercept(onRoute(protocol.RouteRead, failWith(protocol.CodeForbidden)), servers...)
+	f.intercept(onRoute(protocol.RouteForce, func(_ context.Context, _ string, answer func() ([]byte, error)) ([]byte, error) {
+		time.Sleep(3750 * time.Millisecond)
+		return answer()
+	}), members[3])
+	_, err := f.newClient(client.Options{Publisher: "alice"}).Delete(f.ctx, "alice/key")
+	if errors.Is(err, client.ErrDeletionForced) {
+		err = nil
+	} else {
+		expectEqual(t, "the error is the servers' refusal", protocol.HasCode(err, protocol.CodeForbidden), true)
+	}
+	testutil.ExpectFailure(t, err)
 }
 
 // That lookup would make the answer of the members too old for an offer.

@@ -14,7 +14,7 @@
 
 **The other direction.** The same test then kept the estimate near 0 with fast answers. A quorum whose third member took 1.2 s missed every round, and the deletion was never forced. A round now has 4 s, which double up to 16 s while no quorum responds, and ignores the estimate.
 
-**A faulty member and a slow one.** A further test let one member claim version 0 and one lag, while a third took 1.5 s. Every round ended without it, and found no record. An undecided round now lasts 2.75 s, unless it is a caller's first one and shows a record. That exception keeps a silent member from using up a short call. In this setting, a member that takes longer still counts as silent.
+**A faulty member and a slow one.** A further test let one member claim version 0 and one lag, while a third took 1.5 s. Every round ended without it, and found no record. An undecided round now lasts 2.75 s, unless it is a caller's first one and shows a record. That exception keeps a silent member from using up a short call. In this setting, a member that takes longer still counts as silent, which `TestDeletionIsForcedWithALyingALaggingAndASlowMember` has as an expected failure. With 1.5 s instead of its 3.75 s, the deletion is forced.
 
 **Rejected.** Ending every query at its quorum: a faulty member and a lagging one would then select an old version in each round. A second estimate for the members: a faulty one could inflate that.
 
