@@ -7,7 +7,7 @@
 | 4566 | A revoked key forced a deletion, which took the current registration version from the members. Their claims name no signer. Another client's write then ended the copy, and the ordinary form was refused for ever, which blocked the key for the registered signer too. Only a later registration counted as proof | A registration of the same version that names another signer is proof too |
 | 72177 | A chained put was stopped by a conflict and stayed `withdrawn`, although the client knew that its chained version was taken. Nothing searched for that holder | The background call searches for it, as it did before a forced copy |
 | 13614 | The check was wrong. It judged an offer by a lagging member's record, which the client's own forced deletion had replaced | The check now takes [the true version](bug-old-answer-lets-a-copy-out.md#two-more-causes) |
-| 85156 | The check was wrong. A faulty and a lagging member showed a version below the client's own saved write, which then held the copy's limit. Rule 14 makes that `superseded` | The check allows that case |
+| 85156 | The check was wrong. A faulty and a lagging member showed a version below the client's own saved write, which then held the copy's limit. Rule 14 makes that `superseded` | The check allows that case, if the copy was signed for that lower version and the call has ended |
 
 ## The run after the last change of a rule
 
@@ -19,7 +19,7 @@ Afterwards the core only gained `IsRepeated`, which neither model reads.
 | TypeScript | 100,000 from seed 100,000: 80,000 with forcing, 8,000 chained, and 4,000 of each other kind | 9 |
 | The simulator's workload `deletions` | 400 from seed 2,000, after 900 with an earlier core | None |
 
-The TypeScript run used a faster stand-in for the test runner, the timers and `AbortController`. Its checks first got three cases that the Go model had: a conditional deletion that moves down behind a put without space, a restored write that may have moved down in a successor, and a copy whose limit a later deletion has fixed.
+The TypeScript run used a faster stand-in for the test runner, the timers and `AbortController`. Its checks first got three cases that the Go model had: a conditional deletion that moves down behind a put without space (now by at most one version for each such put that was pending at its call), a restored write that may have moved down in a successor, and a copy whose limit a later deletion has fixed.
 
 No write applied twice, out of order, or after a definite error. The checks were not changed for these reports:
 

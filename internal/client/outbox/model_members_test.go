@@ -128,6 +128,9 @@ func (m *model) startRound(round outbox.ForceRound) {
 					}
 				}
 			}
+			if versions := slices.Sorted(slices.Values(listKeyVersions(answer.Responses))); len(versions) >= modelQuorum && m.isRunning(deletion) && !deletion.hadCopy {
+				deletion.claimedVersion = versions[len(versions)-1-modelQuorum/2]
+			}
 			deletion.wasRecordExpendable = isTombstone || m.hasRunningOverwrite(deletion)
 			m.handle(answer)
 		})

@@ -161,6 +161,8 @@ type operation struct {
 	precedesCopy bool
 	// hadCopy says that the deletion itself has had one.
 	hadCopy bool
+	// claimedVersion is the (f+1)th largest claim in the last quorum that answered its waiting caller before it had a copy.
+	claimedVersion uint64
 }
 
 // modelCall is a call of the outbox.
@@ -590,8 +592,9 @@ func (m *model) checkStatus(reported *operation, status *outbox.Status) {
 }
 
 func (m *model) mayAbandonCopy(deletion *operation, status *outbox.Status) bool {
-	// The members have shown a version below the client's own earlier write, which has left the store and holds the limit of the copy.
-	if written := m.log[deletion.Key]; status.Write.Version <= uint64(len(written)) {
+	// The copy was signed for a version below the client's own earlier write, which has left the store and holds the limit. No caller waits for a retry.
+	if written := m.log[deletion.Key]; !m.isRunning(deletion) && deletion.claimedVersion > 0 &&
+		deletion.claimedVersion < status.Write.Version && status.Write.Version <= uint64(len(written)) {
 		if holder := m.findOperation(written[status.Write.Version-1].OperationID); holder != nil && holder.state == outbox.Saved && holder.number < deletion.number {
 			return true
 		}

@@ -37,6 +37,8 @@ interface Operation extends KeyChange {
   /** The calls that must take effect before it: the earlier ones of its tab, and those that had ended. */
   predecessors: Operation[];
   tab: Tab;
+  /** The puts of its key above `MAX_VALUE_BYTES` that had not failed when the call began. */
+  pendingOversizedPuts: Operation[];
   /** The key's version when the call ended. */
   lastVersion?: number;
   /** Whether its error promised that it never applies. */
@@ -338,11 +340,8 @@ export class Model {
       this.#check(!operation.isCanceled, `${name} is applied although its call was canceled`);
       this.#check(!operation.isRefused, `${name} is applied although its call was refused`);
       const expectedVersion = operation.expectedVersion ?? records[index - 1]?.version ?? 0;
-      this.#check(
-        getPreviousVersion(write) === expectedVersion ||
-          (getPreviousVersion(write) < expectedVersion && this.#followsRefusedPut(operation)),
-        `${name} ignores its condition`,
-      );
+      const missingVersionCount = expectedVersion - getPreviousVersion(write);
+      this.#check(missingVersionCount >= 0 && missingVersionCount <= this.#countRefusedPuts(operation), `${name} ignores its condition`);
       for (const earlier of records.slice(0, index)) {
         const other = this.#findOperation(earlier);
         this.#check(other !== operation, `${name} is applied twice`);
@@ -358,13 +357,18 @@ export class Model {
     }
   }
 
-  /** A deletion takes the version of a put that it expects, if that is withdrawn for lack of space. */
-  #followsRefusedPut(deletion: Operation): boolean {
-    const isRefusedPut = ({ key, value, valueHash }: Operation) =>
-      key === deletion.key &&
-      (value?.length ?? 0) > MAX_VALUE_BYTES &&
-      !this.provider.listRecords(key).some((record) => record.valueHash === valueHash);
-    return this.provider.hasLowDisks && !deletion.value && this.#operations.slice(0, this.#operations.indexOf(deletion)).some(isRefusedPut);
+  /** A deletion moves down one version for each put that was pending at its call, and is withdrawn for lack of space. */
+  #countRefusedPuts({ key, value, pendingOversizedPuts }: Operation): number {
+    const isUnapplied = ({ valueHash }: Operation) => !this.provider.listRecords(key).some((record) => record.valueHash === valueHash);
+    return this.provider.hasLowDisks && !value ? pendingOversizedPuts.filter((put) => !put.isRefused && isUnapplied(put)).length : 0;
+  }
+
+  /** Returns the puts of `key` above `MAX_VALUE_BYTES` that no tab has reported as failed. */
+  #listPendingOversizedPuts(key: string): Operation[] {
+    const failedHashes = new Set([...this.#failedIds].map((operationId) => this.#statuses.get(operationId)?.valueHash));
+    return this.#operations.filter(
+      (put) => put.key === key && (put.value?.length ?? 0) > MAX_VALUE_BYTES && !put.isCanceled && !failedHashes.has(put.valueHash),
+    );
   }
 
   #recordCopies(changes: Changes): Changes {
@@ -444,7 +448,8 @@ export class Model {
     const expectedVersion =
       provider.drawInteger(5) === 0 ? this.#drawElement([0, provider.getVersion(key), provider.getVersion(key) + 1]) : undefined;
     const predecessors = this.#operations.filter((other) => other.tab === tab || other.lastVersion !== undefined);
-    const operation: Operation = { key, value, valueHash: value && hashBytes(value), expectedVersion, predecessors, tab };
+    const [valueHash, pendingOversizedPuts] = [value && hashBytes(value), this.#listPendingOversizedPuts(key)];
+    const operation: Operation = { key, value, valueHash, expectedVersion, predecessors, pendingOversizedPuts, tab };
     this.#operations.push(operation);
     this.trace.push(
       `call ${number} of tab ${this.#tabs.indexOf(tab)}: ${key}, ${value?.length} bytes, expected version ${expectedVersion}`,
