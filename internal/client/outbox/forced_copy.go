@@ -43,6 +43,11 @@ func (a *memberAnswer) showsEarlierWrite(version uint64) bool {
 		countResponses(a.Responses, func(r *protocol.ForceResponse) bool { return r.HasOperation && r.Version == version }) > a.Quorum/2
 }
 
+// exceedsOfferedLimit reports whether the round has offered forced, and version is above its limit.
+func (a *memberAnswer) exceedsOfferedLimit(forced *protocol.Write, version uint64) bool {
+	return a.round.Copy != nil && *a.round.Copy == *forced && forced.MaxChainStart > 0 && version > forced.MaxChainStart
+}
+
 // selectVersionBound returns the lowest version that 2f+1 claims do not exceed. Each confirmed write is in one of those that is honest.
 func (a *memberAnswer) selectVersionBound() uint64 {
 	versions := make([]uint64, len(a.Responses))
@@ -111,7 +116,7 @@ func (o *Outbox) recordMemberAnswer(f *forcing, answer *memberAnswer) {
 	switch {
 	case previous != nil && *next == *previous:
 		f.mayOffer = !f.isAcknowledged
-		f.isCopyStale = f.isCopyStale || (isOffered && next.MaxChainStart > 0 && state.Version > next.MaxChainStart)
+		f.isCopyStale = f.isCopyStale || answer.exceedsOfferedLimit(previous, state.Version)
 	case isOffered && f.isAcknowledged && next.MaxChainStart > 0 && (isNewlyAcknowledged || state.Version <= previous.MaxChainStart):
 		// Members also acknowledge a void copy until a confirmed head drops it. So the limit still rises, but only once in each poll interval.
 	default:

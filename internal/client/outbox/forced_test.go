@@ -616,6 +616,11 @@ func TestLaterDeletionWaitsWhileAnEarlierOneRaisesItsLimit(t *testing.T) {
 	h.writeAsOtherClient("key", "a")
 	h.writeAsOtherClient("key", "b")
 	h.startDeletion(false)
+	h.storeCopy()
+	h.now += time.Second // The second deletion is due again before the first offer.
+	rounds := h.handle(outbox.PollForcing{}).Rounds
+	h.expectEqual("round count", len(rounds), 1)
+	h.answerRound(rounds[0])
 	h.forceFor(5 * time.Second)
 	for _, offered := range h.offered {
 		h.expectEqual("the copy is of the first deletion", offered.OperationID == firstID, true)

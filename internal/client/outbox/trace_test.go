@@ -233,6 +233,8 @@ var tracedTests = []func(*testing.T){
 	TestDeletionWithoutAVersionReplacesUnchainedPutsThatTheProviderHasKept,
 	TestPutEndsAnUnlimitedCopyThatWasNeverOffered,
 	TestLaterDeletionDoesNotWaitForAVoidCopy,
+	TestLaterDeletionDoesNotWaitForAnAppliedOne,
+	TestLaterDeletionWaitsWhileAnEarlierOneRaisesItsLimit,
 	TestEarlierCopyCannotApplyAfterALaterOne,
 	TestOverlappingDeletionsShareOneCopy,
 	TestPutBeforeAForcedDeletionTakesNoLaterVersion,
