@@ -14,6 +14,8 @@
 | Counting the first deletion as idle | A member also says that the deletion may hold a version whose record it has not signed yet. A failed call would then give up before its limit rises |
 | Ending the wait when the members refuse the copy | They acknowledge a void copy until a confirmed head drops it, which the provider can delay |
 
+**With an expected version.** A directed test showed that such a second deletion stayed blocked, even after the first call had ended: it waited for a confirmed read that ends each earlier copy, which the provider can refuse. It now waits only for a copy whose limit is absent or above the expected version. Its own tombstone makes any other void, because a tombstone ends a chain. `TestConditionalDeletionDoesNotWaitForAnAppliedOne` fails without that change.
+
 **Cost.** If the limit could have risen in a later round, the second deletion removes the record, and the first can end `failed` or `superseded`.
 
 **Tests.** `TestLaterDeletionDoesNotWaitForAnAppliedOne` and its twin in `forced.test.ts` fail without the fix. `TestLaterDeletionWaitsWhileAnEarlierOneRaisesItsLimit` keeps the wait where it is useful. Each Go test has a mutant, and the TypeScript outbox replays their traces.

@@ -77,7 +77,7 @@
 //  13. Order. The commit of a first copy keeps the key's earlier writes from getting another version, and its earlier unsigned calls fail.
 //     That of a conditional deletion also stops the pending writes above the expected version, so the log decides which of them has the next one.
 //     Later puts and conditional deletions wait unsigned, and no later write is sent, until a confirmed read has ended the copy.
-//     A later unconditional deletion is forced meanwhile, with a higher version.
+//     A later unconditional deletion is forced meanwhile, with a higher version. So is a conditional one that expects at least the version of the copy's limit.
 //  14. Outcome. A deletion with a copy stays pending, and cannot be canceled. A confirmed read ends the copy if it shows the holder of its version,
 //     another registration or a successor log. The deletion is superseded if that holder is pruned, or if it has lost its version and the key has
 //     reached the limit.

@@ -203,18 +203,25 @@ func (o *Outbox) newCopy(f *forcing, state *protocol.KeyState) *protocol.Write {
 	return next
 }
 
-// mayForceCondition reports whether the condition of f holds. Its copy would not make an earlier one void, so it waits for that.
+// mayForceCondition reports whether the condition of f holds. It waits for each earlier copy that its own would not make void.
 func (f *forcing) mayForceCondition(claimedVersion, expected uint64) bool {
 	queue := f.queue
-	return claimedVersion == expected && queue.version <= expected && (f.getCopy() != nil || queue.findUnresolvedCopy() == nil) &&
+	return claimedVersion == expected && queue.version <= expected && (f.getCopy() != nil || !queue.hasCopyAbove(expected)) &&
 		(f.write != nil || !slices.ContainsFunc(queue.pending, func(earlier *write) bool { return earlier.blocksConditionalCopy(expected) }))
+}
+
+// hasCopyAbove reports whether an unresolved copy of the queue has no limit, or one above version. No other can follow a tombstone of the next version.
+func (q *keyQueue) hasCopyAbove(version uint64) bool {
+	return slices.ContainsFunc(q.forcings, func(f *forcing) bool {
+		return f.hasUnresolvedCopy() && (f.write.hasUnlimitedCopy() || f.getCopy().MaxChainStart > version)
+	})
 }
 
 // blocksConditionalCopy reports whether a later deletion of expectedVersion must not take the next version from the pending write.
 // That could then apply above the deletion, or is a deletion that the members are to enforce.
 func (w *write) blocksConditionalCopy(expectedVersion uint64) bool {
 	return w.KnownVersion > expectedVersion || (!w.IsQueued && w.Write.Version > expectedVersion+1) ||
-		(w.forcing != nil && !w.forcing.isRemoved && !w.forcing.isIdle)
+		(w.forcing != nil && !w.forcing.isRemoved && !w.forcing.isIdle && !w.forcing.isCopyStale)
 }
 
 // selectLimit returns the MaxChainStart of an unconditional copy. One without a limit

@@ -609,6 +609,65 @@ func TestLaterDeletionDoesNotWaitForAnAppliedOne(t *testing.T) {
 	}
 }
 
+// The first deletion has a copy, and has applied with its ordinary signature.
+func TestConditionalDeletionDoesNotWaitForAnAppliedOne(t *testing.T) {
+	for _, hasCaller := range []bool{true, false} {
+		h := newForcingHarness(t)
+		first, firstID := h.startDeletion(true)
+		h.forceFor(4 * time.Second)
+		if !hasCaller {
+			h.endCall(first)
+		}
+		h.replayReceived()
+		h.writeAsOtherClient("key", "second")
+		h.handle(outbox.VersionRead{Key: "key", Version: 3})
+		second := h.submitConditionalDeletion(3)
+		h.forceFor(4 * time.Second)
+		h.expectEntries("[first deleted second deleted]")
+		h.writeAsOtherClient("key", "later")
+		h.forceFor(4 * time.Second)
+		if hasCaller {
+			h.expectError(h.finishCall(first)[0].Err, nil)
+		}
+		h.expectError(h.finishCall(second)[0].Err, nil)
+		h.expectState(firstID, outbox.Receipted)
+		h.expectEntries("[first deleted second deleted later]")
+	}
+}
+
+// The first copy could replace version 2, but is never offered, because that write may have followed its call.
+func TestConditionalDeletionDoesNotWaitForACopyThatItMakesVoid(t *testing.T) {
+	h := newForcingHarness(t)
+	first, _ := h.startDeletion(true)
+	h.storeCopy()
+	h.endCall(first)
+	h.restart()
+	h.writeAsOtherClient("key", "other")
+	second := h.submitConditionalDeletion(2)
+	h.forceFor(4 * time.Second)
+	h.expectEntries("[first other deleted]")
+	h.expectError(h.finishCall(second)[0].Err, nil)
+}
+
+// The first copy would replace the tombstone of the conditional deletion.
+func TestConditionalDeletionWaitsForACopyThatCouldFollowIt(t *testing.T) {
+	for _, isUnlimited := range []bool{false, true} {
+		h := newForcingHarness(t)
+		first, _ := h.startDeletion(!isUnlimited)
+		h.forceFor(4 * time.Second)
+		h.endCall(first)
+		if isUnlimited {
+			h.writeAsOtherClient("key", "other")
+		}
+		h.offered = nil
+		h.submitConditionalDeletion(uint64(len(h.log["key"])))
+		h.forceFor(4 * time.Second)
+		for _, offered := range h.offered {
+			h.expectEqual("a conditional copy is offered", offered.MaxChainStart == offered.Version, false)
+		}
+	}
+}
+
 // The first copy is void until its limit has passed the version that another client holds.
 func TestLaterDeletionWaitsWhileAnEarlierOneRaisesItsLimit(t *testing.T) {
 	h := newForcingHarness(t)

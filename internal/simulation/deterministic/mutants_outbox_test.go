@@ -41,6 +41,8 @@ var forcedCopyMutants = map[string][]patch{
 	"13_later_copy_has_a_lower_version":        {{forcedCopyPath, "other.getCopy().GetVersion()+1)", "0*other.getCopy().GetVersion())"}},
 	"14_deletion_with_a_copy_is_canceled":      {{outboxPath + "cancel.go", "case target.ForcedCopy != nil && target.State == Pending:", "case false:"}},
 	"14_deletion_with_a_copy_fails":            {{outboxPath + "queue.go", "case stopped.ForcedCopy != nil:", "case false:"}},
+	"13_condition_waits_for_a_void_copy":       {{forcedCopyPath, "f.getCopy().MaxChainStart > version)", "true)"}},
+	"13_condition_ignores_an_unlimited_copy":   {{forcedCopyPath, "(f.write.hasUnlimitedCopy() || f.getCopy()", "(f.getCopy()"}},
 	"14_abandoned_copy_fails":                  {{forcedCopyPath, "own.HasForcedCopy = true;", "own.HasForcedCopy = false;"}},
 	"14_canceled_deletion_is_forced":           {{forcingPath, " && !own.IsStopped && ", " && "}, {forcingPath, "(own.State != Pending && ", "(own.State != Pending && own.State != Withdrawn && "}},
 	"14_pruned_copy_blocks_its_key":            {{outboxPath + "history.go", "f.hasUnresolvedCopy() && h.isMissing(version)", "false"}},

@@ -184,9 +184,9 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
   });
   const expectedVersion = own ? (own.isUnconditional ? undefined : getPreviousVersion(own.write)) : caller?.expectedVersion;
   if (expectedVersion !== undefined) {
-    // Such a copy would not make an earlier one void.
+    // Such a copy makes an earlier one void only if that has a limit of at most the expected version.
     const followsWrite =
-      (!previous && listUnresolvedCopies(queue).length > 0) ||
+      (!previous && listUnresolvedCopies(queue).some(({ forcedCopy }) => (forcedCopy?.maxChainStart ?? Infinity) > expectedVersion)) ||
       (!own && queue.pendingWrites.some((earlier) => blocksConditionalCopy(earlier, expectedVersion)));
     if (state.version !== expectedVersion || queue.version > expectedVersion || followsWrite) return undefined;
     return createCopy(expectedVersion + 1, expectedVersion + 1); // It skips no version, so it replaces only the expected one.
@@ -206,7 +206,7 @@ function blocksConditionalCopy({ knownVersion, isQueued, write, forcing }: OwnWr
   return (
     knownVersion > expectedVersion ||
     (!isQueued && write.version > expectedVersion + 1) ||
-    (!!forcing && !forcing.isRemoved && !forcing.isIdle)
+    (!!forcing && !forcing.isRemoved && !forcing.isIdle && !forcing.isCopyStale)
   );
 }
 
