@@ -72,6 +72,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [The reports of one view waited for each other](bug-reports-of-one-view-take-turns.md)
 - Bug: [The second member got a report just after its deadline](bug-second-report-arrives-late.md)
 - Bug: [Under `require`, a victim that reached no member attested an epoch late](bug-unreachable-victim-attests-late.md)
+- Bug: [A mirror missed a withheld policy at aggregators of the previous release](bug-new-mirror-ignores-old-suspensions.md)
 
 ## Servers and replication
 
@@ -111,6 +112,9 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A voter on a backup of an earlier cluster never served](bug-voter-on-a-backup-of-an-earlier-cluster.md)
 - Bug: [Backups whose voters had mostly been replaced never served](bug-backups-of-replaced-voters.md)
 - Bug: [A restored session kept its receipts if two members were silent](bug-restored-receipts-behind-silent-members.md)
+- Bug: [A disk of an earlier cluster with the configured voters never rejoined](bug-earlier-cluster-with-the-same-voters.md)
+- Bug: [A read replica blocked the restore from backups of replaced voters](bug-read-replica-blocks-a-restore.md)
+- Bug: [The smaller of two backups started the new cluster](bug-smaller-backup-starts-the-cluster.md)
 
 ## Load, overload and the network
 
@@ -355,6 +359,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A silent member slowed the forcing, and with the provider's help prevented it](bug-silent-member-prevents-forcing.md)
 - Bug: [Another tab's receipt ended a call that was waiting for its confirmation](bug-tab-interrupts-a-confirmation.md)
 - Bug: [Two writes without an outcome in 100,000 seeds](bug-writes-without-an-outcome-in-100000-seeds.md)
+- Bug: [A deletion that had applied kept the next one from being forced](bug-applied-deletion-blocks-forcing.md)
 
 ## The TypeScript SDK
 

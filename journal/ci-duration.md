@@ -43,7 +43,7 @@ That arrangement took 42 minutes. Its parts were timed on a machine with a load 
 | 14 tests with a bucket, and the restore with one, used `t.Setenv`, so each ran alone. Three of them took 60 of the 90 s of `internal/aggregator` | The credentials stay set for the process, and the tests are parallel |
 | The process tests ran as a short and a long job, and two restores in both that job and their own | One job, with 7 tests at once |
 
-The estimate is 25 minutes: 2 for the builds, 17 for the sequences, 4.5 for the deadlines and 1.5 for the load. The simulator's 178 mutants and 560 seeds need about 9,000 s of CPU time, at 0.7 s a seed.
+The estimate was 25 minutes, and the first run took 21: 1.4 for the builds, 15.4 for the sequences, which the simulator ended, 3.5 for the deadlines and 0.7 for the load. The simulator's 178 mutants and 560 seeds need about 9,000 s of CPU time, at 0.7 s a seed.
 No test was dropped, and no test's limit changed. `.ci/run` ends with each job's start, end and CPU time.
 
 **Rejected.** Temporary directories in memory: no test would then meet a real sync. More mock providers at once: their floods share the process with the other cases.

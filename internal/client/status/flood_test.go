@@ -52,3 +52,26 @@ func TestPauseOfTheValidatorsSendsNoNewSessionToAQuorum(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, err)
 }
+
+// The signers lag, and the other validators have a final conviction. The response is the same as during a stall of finality.
+func TestProviderCannotSelectAQuorumThatLacksAFinalBlock(t *testing.T) {
+	h, genesis := newHarness(t), protocoltest.NewGenesis(1)
+	h.Renew(h.now)
+	request := h.expectRequest(SourceProvider, 0)
+	collector := api.StatusCollector{Genesis: genesis, LedgerID: genesis.ID(), Request: request.Body}
+	answer := api.SignedStatus{Status: protocol.LogStatus{Configurations: []protocol.LogConfiguration{genesis.Log}}, LagSlots: genesis.Ledger.GetMaxStatusLag()}
+	var response protocol.StatusResponse
+	var err error
+	for validator := range genesis.GetValidatorQuorum() {
+		answer.Signature = protocoltest.NewKey(fmt.Sprint("validator", validator)).Sign(answer.Status.FreshStatement(genesis.ID(), request.Body.Challenge, answer.LagSlots))
+		response.Fresh, err = collector.AddAnswer(validator, &answer)
+		testutil.RequireNoError(t, err)
+	}
+	_, err = request.VerifyResponse(genesis, genesis.ID(), &response, nil)
+	h.FinishRequest(h.now, request, err)
+	var failure error
+	if !h.Validity.IsExpired(h.now) {
+		failure = fmt.Errorf("the session relies on %d signers of unknown lag, and has asked no other validator", genesis.GetValidatorQuorum())
+	}
+	testutil.ExpectFailure(t, failure)
+}
