@@ -1,12 +1,13 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import type { Scope } from "../src/concurrency/scope.js";
-import type { Exchanger } from "../src/client/exchange.js";
+import { Exchanger } from "../src/client/exchange.js";
 import { History } from "../src/client/history.js";
 import { OutboxStore } from "../src/client/outbox-store.js";
 import type { Call } from "../src/client/policy.js";
 import { Publisher } from "../src/client/publisher.js";
 import { Sender } from "../src/client/send.js";
+import { ReadResponse, WriteResponse } from "../src/protocol/receipt.js";
 import { assembleClient, waitForAbort } from "./clients.js";
 import { runInVirtualTime, sleep } from "./virtual-time.js";
 
@@ -29,5 +30,24 @@ test("a burst of puts has few version reads at once, and delays no deletion", (c
     const lastKeys = [...outbox.core.runningRequests].map(({ keys }) => keys.at(-1));
     assert.deepEqual([lastKeys.length, lastKeys.at(-1)], [65, "deleted"]);
     await Promise.all(calls);
+    client.scope.cancel(new Error("the test has ended"));
+  }));
+
+test("a read passes writes that keep their slots", (context) =>
+  runInVirtualTime(context, async () => {
+    const client = assembleClient(waitForAbort);
+    const exchanger = new Exchanger(client, undefined as never, undefined as never, () => undefined);
+    const startedScopes = new Set<Scope>();
+    exchanger.loadSession = (scope) => (startedScopes.add(scope), scope.wait(new Promise<never>(() => undefined)));
+    const runCall = async (isWrite: boolean) => {
+      let callScope: Scope | undefined;
+      const codec = (isWrite ? WriteResponse : ReadResponse) as typeof ReadResponse;
+      const exchange = (scope: Scope) => exchanger.run({ scope: (callScope = scope), policy: "wait", isWrite }, codec, () => assert.fail());
+      await assert.rejects(client.scope.run(exchange, { timeoutMs: isWrite ? 2000 : 1000 }), { code: "unavailable" });
+      return callScope !== undefined && startedScopes.has(callScope);
+    };
+    const writes = Array.from({ length: 32 }, () => runCall(true));
+    assert.ok(await runCall(false), "the read has got no slot");
+    await Promise.all(writes);
     client.scope.cancel(new Error("the test has ended"));
   }));

@@ -76,6 +76,8 @@ export class Exchanger {
   readonly #slots = new Semaphore(MAX_VIEWS);
   /** Keeps the reads of a burst of writes out of the queue for `#slots`. No write would otherwise be sent before the last of them. */
   readonly #versionReadSlots = new Semaphore(MAX_VIEWS);
+  /** A refused write keeps its slot through its retries, so writes leave two of `#slots` to the reads. */
+  readonly #writeSlots = new Semaphore(MAX_VIEWS - 2);
   readonly #edgeFinder: EdgeFinder;
 
   constructor(
@@ -122,8 +124,9 @@ export class Exchanger {
       if (call.policy === "require" && !call.isWrite && this.confirmer.areReadsPaused) await this.#waitForReports(call.scope);
       // A call that waits for its confirmation holds no slot.
       const startInSlot = () => this.#slots.run(() => this.#startExchange(call, responseCodec, prepare), call.scope);
+      const start = call.isWrite ? () => this.#writeSlots.run(startInSlot, call.scope) : startInSlot;
       const isVersionRead = call.isWrite && (responseCodec as Codec<unknown>) === ReadResponse;
-      const finish = await (isVersionRead ? this.#versionReadSlots.run(startInSlot, call.scope) : startInSlot());
+      const finish = await (isVersionRead ? this.#versionReadSlots.run(start, call.scope) : start());
       return finish();
     });
   }
