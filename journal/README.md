@@ -73,6 +73,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [The second member got a report just after its deadline](bug-second-report-arrives-late.md)
 - Bug: [Under `require`, a victim that reached no member attested an epoch late](bug-unreachable-victim-attests-late.md)
 - Bug: [A mirror missed a withheld policy at aggregators of the previous release](bug-new-mirror-ignores-old-suspensions.md)
+- Bug: [Sixteen refused writes made every read of a TypeScript client fail](bug-refused-writes-block-typescript-reads.md)
 
 ## Servers and replication
 

@@ -17,3 +17,9 @@ Without a leader, every voter must answer. The disk is deleted only if a voter o
 Otherwise the message names newer disks or a migration. No message calls a voter of another cluster silent, or advises emptying its disk on that ground.
 
 **Tests.** `TestDiskOfAnotherClusterWithTheSameVotersYieldsOnlyToALaterOne`. One case of `TestVoterOnABackupOfAnEarlierClusterRecovers` had pinned the wait, and now expects the recovery.
+
+## Still open
+
+An independent, model-run test restored one voter from a backup whose next entries were pruned. That voter started a new cluster, which could not serve. The two others then got their newest disks, which count as the earlier cluster because its term is lower. Every message advised newer disks or a migration, while emptying the first voter restored the service in 3 s. The runbook has that remedy, and the messages lack it.
+
+From reading only: a later cluster with a larger store on an abandoned branch could supersede a current disk, since only Raft positions and sizes are compared.
