@@ -30,4 +30,4 @@ So the guarantees assume that at most f members are faulty or have lost a confir
 
 The simulator's schedule "old disks on a side branch before a retirement" catches the mutant `restored_member_is_certain`.
 
-Seed 3005282, one of about 20,000, reaches the cost above by chance: the provider splits the members, all restart, and the faulty one is silent. The simulated owner has no `--without-aggregators`, so that seed fails its check of progress.
+Seeds 3005282 and 4019832, two of 40,000, reach the cost above by chance: the provider splits the members, all restart, and the faulty one is silent. In the second, the restart precedes the conviction, and the members do not reach each other in between. The simulated owner has no `--without-aggregators`, so both fail their check of progress.
