@@ -26,3 +26,13 @@ Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 
 | The migration | It takes the record of the largest last head, and applies the first valid copy that a member holds. The planner does not run, and there is one successor |
 | The provider | It has one valid log. Forks and forged answers beside a writer's forcing are only in the model |
 | The client | Its store and its signer never fail, and it has one key |
+
+## Failing seeds
+
+Of 20,000 seeds from 5000000 on, 10 fail. None shows a write that applied twice, out of order or after an error. They are not traced to a cause, so each may be a fault of the outbox or of the check.
+
+| Check | Seeds | What the traces that were read show |
+| --- | --- | --- |
+| A client drops a pending write whose version no other client holds | 5004680, 5005767, 5010009, 5010097, 5012936, 5017079, 5017658 | In the first two, a chain of pending writes had outlasted its calls, and its first write failed. A new call of the same client took the second write's version, and that write ended `failed` too |
+| A record outlasts a running deletion by 9 s | 5007793, 5013735 | In the first, the client had several overlapping calls of the key, conditional and not, which all timed out |
+| A client of the successor keeps a pending write or an uncovered attestation | 5015522 | Not read |

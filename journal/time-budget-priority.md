@@ -61,4 +61,8 @@ The load generator reported itself as the limit in the outage and the withholdin
 
 ## Cost in the steady state
 
-`scenarios/woodvale-revocations.yaml`, alternating on one idle machine with 32 cores, before the last fixes of deletions and hints: a write's p99 was 97, 87 and 84 ms at `192f07f2`, and 82, 82 and 83 ms after. Every check passed.
+`scenarios/woodvale-revocations.yaml`, alternating on one idle machine with 32 cores, before the last fixes of deletions and hints: a write's p99 was 97, 87 and 84 ms at `192f07f2`, and 82, 82 and 83 ms after. With those fixes, on a busier host, it was 177, 100 and 85 ms against 91, 83 and 88. Every check passed.
+
+## One machine
+
+The stress checks ran once on the final build, two at a time on 10 cores each. Recovery from a stall, direct attestations, slow downloads and a hot key pass. **Three fail:** the slowest of 21 convictions took 10.9 s; in a withholding 20 were convicted, the slowest after 11.8 s; and a crowd's goodput fell to 68% of its peak.
