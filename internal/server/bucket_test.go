@@ -63,6 +63,7 @@ func TestUnsavedValueStaysOnTheLocalDisk(t *testing.T) {
 	index := (&session{cluster: c}).requireWrite(c.replicas[0], c.makeOwnerWrite("key", 1, value)).Index
 	for _, target := range c.replicas {
 		waitUntil(t, "the replica has applied the write", func() bool { return target.running.store.Size() > index })
+		c.waitForBlob(value, target)
 		testutil.RequireNoError(t, target.running.values.UploadPending(t.Context()))
 		_, err := os.Stat(getBlobPath(target, value))
 		testutil.RequireNoError(t, err)

@@ -19,6 +19,19 @@ func getBlobPath(target *testReplica, value []byte) string {
 	return filepath.Join(target.config.DataDirectory, "directory", "blobs", protocol.HashBytes(value).String())
 }
 
+// waitForBlob waits until each target has stored value. A write's receipt implies that only for its origin and some majority.
+func (c *testCluster) waitForBlob(value []byte, targets ...*testReplica) {
+	c.Helper()
+	hash := protocol.HashBytes(value)
+	for _, target := range targets {
+		path := getBlobPath(target, value)
+		waitUntil(c, target.config.DataDirectory+" has stored the value", func() bool {
+			_, err := os.Stat(path)
+			return err == nil && !target.running.store.GetInventory().IsMissing(hash)
+		})
+	}
+}
+
 func TestReplicaIsNotReadyUntilItHasFetchedAMissingValue(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 3, 0)
@@ -47,6 +60,7 @@ func TestLeaderRepairsAValueThatItsSnapshotNeeds(t *testing.T) {
 	leader, followers := c.findLeader()
 	client, value := &session{cluster: c}, makeLargeValue("intact")
 	client.requireWrite(leader, c.makeOwnerWrite("key", 1, value))
+	c.waitForBlob(value, followers[1]) // This becomes the only intact copy.
 	testutil.RequireNoError(t, os.WriteFile(getBlobPath(leader, value), makeLargeValue("broken"), 0o600))
 	c.stop(followers[0])
 	c.wipeDisk(followers[0])

@@ -77,6 +77,7 @@ func TestLargeConditionalAndMultiKeyReads(t *testing.T) {
 	client.requireWrite(leader, c.makeOwnerWrite("large", 1, large))
 	client.requireWrite(followers[0], c.makeOwnerWrite("medium", 1, large[:100_000]))
 	client.requireWrite(followers[0], c.makeOwnerWrite("small", 1, large[:10]))
+	c.waitForBlob(large, followers[1])
 	client.requireValue(followers[1], "large", large)
 
 	results := client.requireRead(leader, protocol.KeyQuery{Key: "large", KnownVersion: 1}, protocol.KeyQuery{Key: "medium", KnownVersion: 2},

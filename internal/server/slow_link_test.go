@@ -63,6 +63,7 @@ func TestLongReplicaDownloadsOverASlowLink(t *testing.T) {
 	c := startCluster(t, 3, 1)
 	write := c.makeOwnerWrite("key", 1, make([]byte, 8<<20+1))
 	index := (&session{cluster: c}).requireWrite(c.replicas[0], write).Index
+	c.waitForBlob(write.Value, c.replicas[:3]...)
 	importer, fetcher := c.replicas[3], c.replicas[2]
 	for _, target := range []*testReplica{fetcher, importer} {
 		waitUntil(t, "the replica has applied the write", func() bool { return target.running.store.Size() > index })

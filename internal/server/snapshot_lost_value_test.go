@@ -17,6 +17,7 @@ func TestImporterIsNotReadyWithoutAValueThatSnapshotAndBucketLack(t *testing.T) 
 	for _, target := range c.replicas {
 		waitUntil(t, "the replica has applied the write", func() bool { return target.running.store.Size() > index })
 	}
+	c.waitForBlob(value, c.replicas...)
 	c.blockInboundRoutes(c.replicas, routeFetchValue)
 	c.stop(importer)
 	c.wipeDisk(importer)

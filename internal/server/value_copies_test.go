@@ -88,6 +88,7 @@ func TestFailedFetchOfAValueStartsNoSnapshot(t *testing.T) {
 	waitUntil(t, "the replica reports lacks_values during a fetch", func() bool { return firstFetchTime.Load() != nil && c.getStatus(restored).LacksValues })
 	isReported.Store(true)
 	c.waitUntilServing(restored)
+	c.waitForBlob(makeLargeValue(key), restored) // The delay after a failed fetch is as long as missingValueTimeout.
 	client.requireValue(restored, key, makeLargeValue(key))
 	if count := snapshotCount.Load(); count > 0 {
 		t.Fatalf("a replica that lacked one value requested %d snapshots", count)
