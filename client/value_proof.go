@@ -31,6 +31,9 @@ func (c *Client) GetWithProof(ctx context.Context, key string) (item Item, encod
 	}); err != nil {
 		return item, nil, err
 	}
+	if err := waitForAnchorTime(ctx, c.network.genesis, &state.finalProof.Header); err != nil {
+		return item, nil, err
+	}
 	proof := verify.ValueProof{Anchor: *state.finalProof, Salt: protocol.GenerateHash()}
 	var log *auditedLog
 	newRequest := func(call *session.Call) protocol.ReadRequest {
@@ -68,6 +71,17 @@ func (c *Client) GetWithProof(ctx context.Context, key string) (item Item, encod
 		return item, nil, fmt.Errorf("%w: the read is not in the audited log: %w", ErrRejected, err)
 	}
 	return item, encodedProof, nil
+}
+
+// waitForAnchorTime makes the read follow the time that its proof states. That time is in the future while the ledger's slots lead the clocks.
+func waitForAnchorTime(ctx context.Context, genesis *protocol.Genesis, anchor *protocol.Header) error {
+	const maxWaitEpochs = 2
+	lead := time.Until(genesis.GetSlotStart(anchor.Slot))
+	if lead > maxWaitEpochs*genesis.Ledger.EpochDuration() {
+		return fmt.Errorf("%w: the ledger's final block is %s ahead of this clock, so a proof would state a time after its read; "+
+			"check this clock, and the validators' with 'tallyrod status'", ErrUnavailable, lead.Round(time.Second))
+	}
+	return wait.Sleep(ctx, lead)
 }
 
 // waitForConsistentVerdict sets the verdict, the progress and the descriptor of proof, and returns the audited head, which has at least size entries.

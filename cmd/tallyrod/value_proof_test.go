@@ -9,6 +9,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/operations/deployment"
+	"github.com/tallyrod/tallyrod/internal/simulation/devnet"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
@@ -61,6 +62,21 @@ func TestValueProofShowsOnlyItsValueAndTime(t *testing.T) {
 		if _, err := checkOld(forged); err == nil {
 			t.Errorf("a proof with %s is valid", name)
 		}
+	}
+}
+
+// A validator that has not seen the first final block of the step yet gives a true proof.
+func TestValueProofIsNotPostdatedAfterAClockStep(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.runWithCode(0, "value", "put demo/key")
+	injectFault(t, c.cluster, devnet.Fault{Kind: devnet.FaultClockStep, Role: deployment.RoleValidator, Count: 4, Duration: 2 * time.Second})
+	item, proof, err := c.openClient("client.yaml", client.Options{}).GetWithProof(c.Context(), "demo/key")
+	if err != nil {
+		c.expectContains(err.Error(), "ahead of this clock")
+	} else if proven, err := verify.CheckValue(c.cluster.Genesis, proof, item.Key, item.Value, time.Now(), 2*time.Hour); err != nil || proven.CurrentAt.After(time.Now()) {
+		t.Errorf("the proof shows %+v with error %v; expected a past time", proven, err)
 	}
 }
 

@@ -1,10 +1,13 @@
 package vectors
 
 import (
+	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 	"github.com/tallyrod/tallyrod/protocol/wire"
 	"github.com/tallyrod/tallyrod/verify"
@@ -47,4 +50,17 @@ func TestValueProofNeedsASavedRead(t *testing.T) {
 			t.Errorf("the proof with %s has error %v; expected it to be valid: %t", proof["name"], err, proof["isValid"])
 		}
 	}
+}
+
+// The prover omits the SDK's wait. It reads an hour before the start of the anchor's slot, which a lead of the slots allows.
+func TestValueProofOfAReadBeforeItsAnchorsSlotExpires(t *testing.T) {
+	const lead, maxAge = time.Hour, time.Minute
+	genesis := listGenesisFiles()[0]
+	readAt := genesis.GetSlotStart(1).Add(-lead)
+	proven, err := verify.CheckValue(genesis, buildValueProofVectors()[0]["content"].(protocol.Bytes), "key", []byte("value"), readAt.Add(lead), maxAge)
+	var failure error
+	if err == nil {
+		failure = fmt.Errorf("a read at %s is proven current at %s", readAt, proven.CurrentAt)
+	}
+	testutil.ExpectFailure(t, failure)
 }
