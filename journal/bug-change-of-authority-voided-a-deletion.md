@@ -23,3 +23,9 @@
 **Cost.** One round to the members in each of those commands. Between the revocation and the repeated deletion's own 8 s, the provider can confirm the record. A thief's voided deletions fail the members' reads of those keys until the owner decides.
 
 The simulator's writers keep the first key after a policy has replaced it. Seed 110 of the forcing workload therefore reported a confirmed call behind a deletion that the policy had voided. Its checks now expect f + 1 members to keep such a deletion and to refuse its key. The first version skipped those checks for every deletion once a policy was final, which an independent, model-run check found too weak.
+
+## The command gave up just before its revocation applied
+
+A rerun of the first script on saturated cores brought the key back. While the provider withholds the publisher's deletion, the revocation needs 8.2 s of its 10 s timeout. It timed out and then applied, and the command had exited before it repeated the voided deletion, with an error that did not ask for a second run.
+
+The command now waits a second timeout for a revocation that the aggregators enforce. Any failure that leaves the change open asks for a second run. A provider that withholds the revocation itself therefore fails the command after 20 s instead of 10. `TestLongRevocationThatAppliesLateAsksForASecondRun` shows both.

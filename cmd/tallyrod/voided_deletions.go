@@ -16,11 +16,20 @@ func changePublisherKey(command *cobra.Command, flags *writeFlags, name string, 
 	var status client.WriteStatus
 	flags.isRevocation = true
 	err := flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
-		results := newWriteResults(change(ctx, c))
-		status = results[0].WriteStatus
-		return results
+		var err error
+		if status, err = change(ctx, c); errors.Is(err, client.ErrDeletionForced) {
+			// While the provider withholds a deletion of the publisher, the revocation needs most of one timeout. It will apply, and void that deletion.
+			ctx, cancel := context.WithTimeout(ctx, client.DefaultTimeout)
+			defer cancel()
+			if receipted, waitErr := c.WaitForWrite(ctx, status, client.WriteReceipted); waitErr == nil {
+				status, err = receipted, nil
+			}
+		}
+		return newWriteResults(status, err)
 	})
-	if err != nil && !errors.Is(err, client.ErrNotFound) { // A second run of a revocation finds no registration.
+	if err != nil && status.State != "" && status.State != client.WriteFailed {
+		return fmt.Errorf("%w\nRun the command again once this write has applied, because it voids the pending forced deletions of publisher %q", err, name)
+	} else if err != nil && !errors.Is(err, client.ErrNotFound) { // A second run of a revocation finds no registration.
 		return err
 	}
 	deletedCount, voidedErr := completeVoidedDeletions(command, flags, name, status)

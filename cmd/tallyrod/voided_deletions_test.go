@@ -2,6 +2,7 @@ package main
 
 import (
 	"testing"
+	"time"
 
 	"github.com/tallyrod/tallyrod/client"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
@@ -63,5 +64,19 @@ func TestLongRevocationForcesThePublishersDeletionAgain(t *testing.T) {
 	stop()
 	if item := c.readItem(c.openClient("client.yaml", client.Options{}), "demo/key"); item.Found {
 		t.Errorf("the key has version %d; expected the deletion", item.Version)
+	}
+}
+
+func TestLongRevocationThatAppliesLateAsksForASecondRun(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	stop := c.censorDeletion("_publishers/demo")
+	defer stop()
+	start := time.Now()
+	_, message := c.runWithCode(exitFailure, "", "publisher revoke demo --config owner.yaml")
+	c.expectContains(message, "Run the command again")
+	if elapsed := time.Since(start); elapsed < 2*client.DefaultTimeout {
+		t.Errorf("the command waited %s for a revocation that the aggregators enforce; expected two timeouts", elapsed)
 	}
 }
