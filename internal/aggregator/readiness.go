@@ -51,13 +51,14 @@ func (a *aggregator) findMissingData(view *ledgerView) string {
 		return "replaying the saved log"
 	}
 	inventory := a.log.GetInventory()
+	isVerified := inventory.IsVerified() // The verification adds its items before it ends, so this precedes the counts.
 	switch missingCount := inventory.CountItems(func(item *values.Item) bool { return !item.IsArriving() || item.LogSize <= saved.Size }); {
 	case !view.needsValues(a.log.self):
 	case inventory.CountItems(func(item *values.Item) bool { return item.IsAbsent }) > 0:
 		return "fetching the saved values"
 	case missingCount > 0:
 		return fmt.Sprintf("fetching %d values that are missing or damaged on this disk", missingCount)
-	case !inventory.IsVerified():
+	case !isVerified:
 		return "verifying the stored values"
 	}
 	return ""
