@@ -222,6 +222,10 @@ func (c *Core) Tick(now time.Duration) {
 	c.status.Audit = replication.AuditState{IsConvicted: c.isConvicted(), HoldsSignedEntries: !c.config.SignsUnconfirmed}
 	if c.cluster.IsRecovering || c.cluster.Leader.IsZero() {
 		c.status.Audit.LogSize = size
+		c.status.Audit.IsCompatible, c.status.Audit.IsConflicting = c.compareWithQuorum(size)
+	}
+	if c.cluster.IsRecovering && size > 0 && (c.cluster.IsAbandoned || c.cluster.HasOtherCluster) {
+		c.queryAggregators(size) // The responses decide which of two stores supersedes the other.
 	}
 	switch {
 	case c.cluster.IsAbandoned:

@@ -171,6 +171,14 @@ func (c *Core) hasQuorumAt(index uint64, matches func(*aggregator) bool) (hasQuo
 	return hasQuorum
 }
 
+// compareWithQuorum returns the fields of replication.AuditState for the log of size entries. A member that lacks the hashes counts for neither.
+func (c *Core) compareWithQuorum(size uint64) (isCompatible, isConflicting bool) {
+	isCompatible = c.hasQuorum(func(node *aggregator) bool {
+		return c.isRecent(node) && node.response.Prefix.Size == min(size, node.response.Size) && !c.lacksHead(node.response.Prefix)
+	})
+	return isCompatible, c.hasQuorum(func(node *aggregator) bool { return c.isRecent(node) && c.isConflicting(node) })
+}
+
 // canStartEmpty reports whether the log is new, or the members can provide all of it.
 func (c *Core) canStartEmpty() bool {
 	if c.status.RequiredSize == 0 {

@@ -3,6 +3,7 @@ package recovery
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -117,6 +118,48 @@ func TestSupersededStoreIsObsoleteWithoutAServingVoter(t *testing.T) {
 		c.SetCluster(replication.Status{IsRecovering: true, IsAbandoned: true, IsSuperseded: true, Configured: c.cluster.Configured})
 		if c.Tick(0); c.GetStatus().IsStoreObsolete != (convictionCount == 0) {
 			t.Errorf("after %d convictions, IsStoreObsolete is %t", convictionCount, c.GetStatus().IsStoreObsolete)
+		}
+	}
+}
+
+func TestVoterWithoutALeaderComparesItsStoreWithAQuorum(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, members                string
+		lacksHashes                 bool
+		isCompatible, isConflicting bool
+	}{
+		"prefix":                  {own: "ab", members: "abc abc abc", isCompatible: true},
+		"unconfirmed entries":     {own: "abc", members: "ab ab a ax", isCompatible: true},
+		"larger abandoned branch": {own: "axyz", members: "ab ab ab axyz", isConflicting: true},
+		"two lagging members":     {own: "axyz", members: "ab ab a a"},
+		"two responses":           {own: "ab", members: "ab ab"},
+		"members lack the hashes": {own: "ax", members: "abc abc abc abc", lacksHashes: true},
+	} {
+		var members []*directory.Store
+		for ticks := range strings.FieldsSeq(test.members) {
+			members = append(members, openLog(t, ticks))
+		}
+		for _, cluster := range []replication.Status{{}, {IsRecovering: true, IsAbandoned: true}, {IsRecovering: true, HasOtherCluster: true}} {
+			store := openLog(t, test.own)
+			c := newLeader(store)
+			cluster.Configured = c.cluster.Configured
+			c.SetCluster(cluster)
+			runRestore(t, c, store, func(member int, request api.CompareRequest) *api.LogComparison {
+				if request.WithPage && cluster.IsRecovering {
+					t.Errorf("%s: a recovering voter has fenced member %d", name, member)
+				}
+				if member >= len(members) {
+					return nil
+				}
+				response := compareLog(t, members[member], request)
+				if test.lacksHashes {
+					response.Prefix = protocol.TreeHead{}
+				}
+				return response
+			})
+			if audit := c.GetStatus().Audit; audit.IsCompatible != test.isCompatible || audit.IsConflicting != test.isConflicting {
+				t.Errorf("%s, IsAbandoned %t, HasOtherCluster %t: the AuditState is %+v", name, cluster.IsAbandoned, cluster.HasOtherCluster, audit)
+			}
 		}
 	}
 }

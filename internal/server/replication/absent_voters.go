@@ -19,8 +19,9 @@ import (
 // If most voters of the disks are gone, one disk starts a new cluster of the configured voters (journal/bug-backups-of-replaced-voters.md).
 
 const (
-	refusalEarlierCluster = "this disk is of an earlier cluster, and the current one has no leader; start its other voters from newer disks, or have the owner run `tallyrod migrate`"
-	refusalTwoClusters    = "the voters' disks are of two clusters; start those of the earlier one from newer disks, or have the owner run `tallyrod migrate`"
+	refusalEarlierCluster = "this disk is of an earlier cluster, and the current one has no leader; " +
+		"if no other voter has been restored, start this one from an empty disk; otherwise start the others from newer disks, or have the owner run `tallyrod migrate`"
+	refusalTwoClusters = "the voters' disks are of two clusters; follow the advice of a voter that reports something else, or have the owner run `tallyrod migrate`"
 )
 
 // finishIncompleteRound ends a round whose answers do not suffice by themselves.
@@ -31,6 +32,7 @@ func (c *Core) finishIncompleteRound() {
 	// A new voter may know a later membership, in which the others here are a minority.
 	areReplaced := newest.MembershipIndex > 0 && c.configured.Version > 0 && c.configured.Version >= newest.MembershipVersion && len(absentConfigured) == 0
 	isOfEarlierCluster, isAbandoned, isSuperseded := c.judgeOtherCluster()
+	r.hasOtherCluster = len(r.otherClusterAnswers) > 0
 	silent := slices.DeleteFunc(slices.Clone(absentConfigured), func(key protocol.PublicKey) bool {
 		_, found := r.otherClusterAnswers[key]
 		return found
@@ -64,7 +66,7 @@ func (c *Core) finishIncompleteRound() {
 }
 
 // judgeOtherCluster reports whether this disk is of an earlier cluster than that of some configured voters, and whether it is abandoned.
-// As after a restore, the disk is superseded if one of the later cluster has a store at least as large.
+// As after a restore, a store of the later cluster can supersede it.
 func (c *Core) judgeOtherCluster() (isOfEarlierCluster, isAbandoned, isSuperseded bool) {
 	r := &c.recovery
 	if r.outcome != nil || c.applied.Index == 0 {
@@ -87,15 +89,15 @@ func (c *Core) judgeOtherCluster() (isOfEarlierCluster, isAbandoned, isSupersede
 		}
 		otherCount, hasOtherLeader = otherCount+1, hasOtherLeader || answer.State.Leader == key
 		if !hasConfiguredVoters || floor.IsBefore(answer.State.Last) {
-			isOfEarlierCluster, isSuperseded = true, isSuperseded || (r.audit.HoldsSignedEntries && answer.LogSize >= r.audit.LogSize)
+			isOfEarlierCluster, isSuperseded = true, isSuperseded || r.audit.isSupersededBy(answer)
 		}
 	}
 	isOtherRunning := hasOtherLeader && 2*otherCount > len(c.configured.Voters)
 	if otherCount < len(absent) || !isOfEarlierCluster {
 		return isOtherRunning, isOtherRunning, false // Otherwise this disk or a silent voter's may be the only current one.
 	}
-	// RefusalAbandoned advises emptying the other disks, which only a disk with replaced voters and a larger store needs.
-	return true, hasOtherLeader || isSuperseded || (r.audit.HoldsSignedEntries && !hasConfiguredVoters), isSuperseded
+	// RefusalAbandoned advises emptying the other disks, which is safe only if the aggregators hold every signed entry.
+	return true, hasOtherLeader || r.audit.HoldsSignedEntries, isSuperseded
 }
 
 // detectLaterCluster takes a message with the tag of another cluster. A read replica that has kept running sends no query, so only

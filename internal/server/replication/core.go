@@ -88,8 +88,10 @@ type Status struct {
 	RecoveryRefusal string
 	// IsAbandoned says that the replica has committed entries that the voters' log lacks, as after their restore from older disks.
 	IsAbandoned bool
-	// IsSuperseded adds that the store of a voter with their log is at least as large, and that the aggregators hold every signed entry.
+	// IsSuperseded adds that a voter with their log has a store that makes this one unnecessary, and that the aggregators hold every signed entry.
 	IsSuperseded bool
+	// HasOtherCluster says that the replica cannot recover, and that a peer has answered with another ClusterID.
+	HasOtherCluster bool
 	// HasAppliedTerm says that the store has every entry before those of the current term.
 	HasAppliedTerm bool
 	// ColdStartCount grows whenever a majority of the voters is found to recover at once. The
@@ -165,7 +167,7 @@ func (c *Core) GetStatus() Status {
 		IsBusyDistributor: c.now < c.fanout.forwardingExpiry && c.isLogBusy(), Membership: c.membership, Configured: &c.configured.Membership,
 		RecoveryRefusal: c.getRecoveryRefusal(), ColdStartCount: c.recovery.coldStartCount, ClusterID: c.clusterID,
 		IsAbandoned: c.getRecoveryRefusal() == RefusalAbandoned, HasAppliedTerm: c.applied.Term == c.state.Term,
-		IsSuperseded: c.recovery.refusal == RefusalAbandoned && c.recovery.isSuperseded,
+		IsSuperseded: c.recovery.refusal == RefusalAbandoned && c.recovery.isSuperseded, HasOtherCluster: c.recovery.outcome == nil && c.recovery.hasOtherCluster,
 	}
 }
 

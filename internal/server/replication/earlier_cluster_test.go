@@ -33,7 +33,7 @@ func TestVoterOnABackupOfAnEarlierClusterRecovers(t *testing.T) {
 		for _, c := range []*recoveringCore{restored, peer} {
 			c.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index + 1, Membership{Version: 1, Voters: makeKeys(test.ownVoters)}, deriveClusterID(protocol.Hash{}, makeKeys("abc"))})
 		}
-		other, otherVoters := newRestoredCore(t, 'n', 7, 9, configured, AuditState{LogSize: test.otherLogSize}), makeKeys(test.otherVoters)
+		other, otherVoters := newRestoredCore(t, 'n', 7, 9, configured, AuditState{LogSize: test.otherLogSize, IsCompatible: true}), makeKeys(test.otherVoters)
 		other.setApplied(Applied{bootstrapPosition, bootstrapPosition.Index + 1, Membership{Voters: otherVoters}, deriveClusterID(protocol.Hash{}, otherVoters)})
 		if test.isLeading {
 			other.startRaft(other.config.HardState)
@@ -76,7 +76,7 @@ func TestDiskOfAnotherClusterWithTheSameVotersYieldsOnlyToALaterOne(t *testing.T
 		"read replica":                     {own: 'r', otherPeers: "abn", otherTerm: 7, isLeading: true, expectedRefusal: RefusalAbandoned},
 		"read replica, one voter silent":   {own: 'r', otherPeers: "bn", otherTerm: 7, isLeading: true, expectedRefusal: RefusalAbandoned},
 		"later log, equal size":            {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 50, expectedRefusal: RefusalAbandoned, isSuperseded: true},
-		"later log, smaller store":         {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 49, expectedRefusal: refusalEarlierCluster},
+		"later log, smaller store":         {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 49, expectedRefusal: RefusalAbandoned},
 		"later log that signs unconfirmed": {own: 'a', ownPeers: "b", otherPeers: "n", otherTerm: 7, otherLogSize: 50, signsUnconfirmed: true, expectedRefusal: refusalEarlierCluster},
 		"earlier log, larger store":        {own: 'a', otherPeers: "bn", otherTerm: 3, otherLogSize: 60, expectedRefusal: refusalTwoClusters},
 		"equal log":                        {own: 'a', otherPeers: "bn", otherTerm: 5, otherLogSize: 50, expectedRefusal: refusalTwoClusters},
@@ -88,7 +88,7 @@ func TestDiskOfAnotherClusterWithTheSameVotersYieldsOnlyToALaterOne(t *testing.T
 			peers = append(peers, newCoreOfCluster(t, peerName, "abc", 5, audit))
 		}
 		for _, peerName := range []byte(test.otherPeers) {
-			peer := newCoreOfCluster(t, peerName, "abn", test.otherTerm, AuditState{HoldsSignedEntries: audit.HoldsSignedEntries, LogSize: test.otherLogSize})
+			peer := newCoreOfCluster(t, peerName, "abn", test.otherTerm, AuditState{HoldsSignedEntries: audit.HoldsSignedEntries, LogSize: test.otherLogSize, IsCompatible: true})
 			if peers = append(peers, peer); test.isLeading && peerName == 'n' {
 				peer.startRaft(peer.config.HardState)
 				peer.state.Leader, peer.state.IsRecovering = peer.config.Key, false
@@ -98,6 +98,36 @@ func TestDiskOfAnotherClusterWithTheSameVotersYieldsOnlyToALaterOne(t *testing.T
 		c.runRounds(peers...)
 		if status := c.GetStatus(); !strings.HasSuffix(status.RecoveryRefusal, test.expectedRefusal) || status.IsSuperseded != test.isSuperseded || c.recovery.outcome != nil {
 			t.Errorf("%s: the refusal is %q, IsSuperseded is %t and the outcome is %v; expected %q", name, status.RecoveryRefusal, status.IsSuperseded, c.recovery.outcome, test.expectedRefusal)
+		}
+	}
+}
+
+// Voters a and b have stores of 50 entries, and voter n has the later Raft log.
+func TestOnlyAStoreThatTheAggregatorsContinueSupersedesAnother(t *testing.T) {
+	for name, test := range map[string]struct {
+		own, other   AuditState
+		isSuperseded bool
+	}{
+		"larger compatible store":     {own: AuditState{IsCompatible: true}, other: AuditState{LogSize: 60, IsCompatible: true}, isSuperseded: true},
+		"larger abandoned branch":     {own: AuditState{IsCompatible: true}, other: AuditState{LogSize: 60, IsConflicting: true}},
+		"larger store, not compared":  {other: AuditState{LogSize: 60}},
+		"smaller compatible store":    {own: AuditState{IsCompatible: true}, other: AuditState{LogSize: 40, IsCompatible: true}},
+		"own branch is abandoned":     {own: AuditState{IsConflicting: true}, other: AuditState{LogSize: 40, IsCompatible: true}, isSuperseded: true},
+		"both branches are abandoned": {own: AuditState{IsConflicting: true}, other: AuditState{LogSize: 60, IsConflicting: true}},
+	} {
+		test.own.HoldsSignedEntries, test.other.HoldsSignedEntries, test.own.LogSize = true, true, 50
+		for _, firstVoters := range []string{"abc", "abn"} {
+			c, other := newCoreOfCluster(t, 'a', "abc", 5, test.own), newCoreOfCluster(t, 'n', firstVoters, 7, test.other)
+			peer := newCoreOfCluster(t, 'b', "abc", 5, test.own)
+			c.runRounds(peer, other)
+			if status := c.GetStatus(); !status.IsAbandoned || status.IsSuperseded != test.isSuperseded {
+				t.Errorf("%s, first voters %s: IsSuperseded is %t and the refusal is %q", name, firstVoters, status.IsSuperseded, status.RecoveryRefusal)
+			}
+			// A recovering voter compares its store only if HasOtherCluster or IsAbandoned is set.
+			other.runRounds(c, peer)
+			if status := other.GetStatus(); status.IsAbandoned || status.HasOtherCluster != (firstVoters == "abn") {
+				t.Errorf("%s, first voters %s: voter n has HasOtherCluster %t and the refusal %q", name, firstVoters, status.HasOtherCluster, status.RecoveryRefusal)
+			}
 		}
 	}
 }

@@ -26,7 +26,8 @@ const QueryTimeout = time.Second
 const (
 	RefusalLostMajority = "a majority of the voters has lost its data, so no replica can prove that it has every signed entry; " +
 		"bring back their disks, or have the owner run `tallyrod migrate`"
-	RefusalAbandoned   = "this disk has committed Raft entries that the voters' log lacks; if no voter serves, start those that do not report this from empty disks"
+	RefusalAbandoned = "this disk has committed Raft entries that the voters' log lacks; " +
+		"if no voter serves although the ledger and the aggregators run, start those that do not report this from empty disks, which avoids a migration"
 	RefusalNoBootstrap = "no peer that answers has the log, and a new cluster starts only when the ledger, a quorum of aggregators and the peers " +
 		"show that the log is new, or that the aggregators retain all of it; otherwise bring back a disk, or have the owner run `tallyrod migrate`"
 )
@@ -75,9 +76,10 @@ type recoveryAnswer struct {
 	MembershipVersion uint64
 	// ContradictsCommit says that the log has another entry at the index of the request's Committed.
 	ContradictsCommit bool
-	// LogSize and HoldsSignedEntries are those of AuditState. Both are zero until the replica has its first one.
+	// LogSize, HoldsSignedEntries and IsCompatible are those of AuditState. They are zero until the replica has its first one.
 	LogSize            uint64
 	HoldsSignedEntries bool
+	IsCompatible       bool
 }
 
 // recoveryOutcome is what a sufficient set of answers proves.
@@ -116,6 +118,8 @@ type recovery struct {
 	committed Position
 	// isSuperseded is Status.IsSuperseded, if refusal is RefusalAbandoned.
 	isSuperseded bool
+	// hasOtherCluster says that the last incomplete round has had otherClusterAnswers.
+	hasOtherCluster bool
 	// absence names the voters that the last round has lacked, or is empty.
 	absence string
 
@@ -134,6 +138,15 @@ type AuditState struct {
 	IsConvicted bool
 	// LogSize is the number of entries in the store while the replica does not serve.
 	LogSize uint64
+	// IsCompatible says that the logs of a quorum of aggregators each extend those entries or are a prefix of them,
+	// and IsConflicting that they each hold another branch. Both are false until they have responded.
+	IsCompatible, IsConflicting bool
+}
+
+// isSupersededBy reports whether the store of answer, whose Raft log is later, makes this one unnecessary.
+// Its size proves that only if it is compatible, because a branch that a restore has abandoned can be the largest.
+func (s *AuditState) isSupersededBy(answer recoveryAnswer) bool {
+	return s.HoldsSignedEntries && answer.IsCompatible && (answer.LogSize >= s.LogSize || s.IsConflicting)
 }
 
 // SetAuditState replaces the state on which the next recovery round decides.
@@ -170,7 +183,7 @@ func (c *Core) makeRecoveryAnswer() recoveryAnswer {
 		State: c.state, MembershipIndex: c.applied.MembershipIndex, Voters: c.membership.Voters, Incarnations: c.incarnations,
 		ClusterID: c.clusterID, LogID: c.config.LogID, MembershipVersion: c.membership.Version, LogSize: c.recovery.audit.LogSize,
 		HasLostState:       c.config.Applied.Index == 0 && (c.recovery.outcome == nil || c.state.Last.IsBefore(c.recovery.outcome.floor)),
-		HoldsSignedEntries: c.recovery.audit.HoldsSignedEntries,
+		HoldsSignedEntries: c.recovery.audit.HoldsSignedEntries, IsCompatible: c.recovery.audit.IsCompatible,
 	}
 	if answer.MembershipIndex == 0 {
 		answer.Voters = c.configured.Voters
@@ -283,7 +296,7 @@ func (c *Core) finishRound(outcome *recoveryOutcome, mayLackEntries bool) {
 	isColdStart := mayLackEntries || c.hasVoterMajority(func(answer recoveryAnswer) bool { return answer.State.IsRecovering })
 	switch r.absence, r.refusal = "", c.findRecoveryRefusal(outcome.floor); {
 	case r.refusal != "":
-		r.isSuperseded = r.audit.HoldsSignedEntries && c.hasFloorAnswer(outcome.floor, func(answer recoveryAnswer) bool { return answer.LogSize >= r.audit.LogSize })
+		r.isSuperseded = c.hasFloorAnswer(outcome.floor, r.audit.isSupersededBy)
 	case !outcome.hasLeader && !r.isRepetition, isColdStart && !r.isColdStart:
 		// The answers are not simultaneous: a leader may have committed between two of them and then crashed.
 		// The second round also tells every voter of a cold start before this replica takes part.

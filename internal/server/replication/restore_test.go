@@ -62,7 +62,7 @@ func TestReplicaFindsItsHistoryAbandonedBeforeItAppliesAnEntry(t *testing.T) {
 	} {
 		audit := AuditState{HoldsSignedEntries: !test.signsUnconfirmed, LogSize: 50}
 		c := newRestoredCore(t, 'a', 2, 5, configured, audit)
-		c.runRounds(newRestoredCore(t, 'b', 2, 5, configured, audit), newRestoredCore(t, 'c', test.peerTerm, test.peerEntryCount, configured, AuditState{LogSize: test.peerLogSize}))
+		c.runRounds(newRestoredCore(t, 'b', 2, 5, configured, audit), newRestoredCore(t, 'c', test.peerTerm, test.peerEntryCount, configured, AuditState{LogSize: test.peerLogSize, IsCompatible: true}))
 		if status := c.GetStatus(); status.IsAbandoned != test.isAbandoned || status.IsSuperseded != test.isSuperseded || (c.recovery.outcome == nil) != test.isAbandoned {
 			t.Errorf("%s: IsAbandoned is %t, IsSuperseded is %t and the outcome is %v", name, status.IsAbandoned, status.IsSuperseded, c.recovery.outcome)
 		}
