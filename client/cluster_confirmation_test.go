@@ -14,6 +14,8 @@ type confirmationBehavior struct {
 	withholdsConfirmations, answersViews, relays, relaysStatus, isUnverified bool
 	// editConfirmation, if set, changes the confirmation of each response.
 	editConfirmation func(*protocol.Confirmation)
+	// findMemberRecord, if set, lets the aggregators answer reads of one key.
+	findMemberRecord func(*protocol.MemberReadRequest) protocol.MemberRecord
 }
 
 // receiptRoutes maps each route with a confirmation to the one under which the mock counts and intercepts its receipt.
@@ -119,9 +121,18 @@ func (m *mockCluster) listConfirmationHandlers(node *mockNode) map[string]mockHa
 			}
 			return answer, nil
 		}),
-		protocol.RouteMemberRead: func([]byte) ([]byte, error) {
-			return nil, protocol.Errorf(protocol.CodeNotFound, "the node answers no read without the provider")
-		},
+		protocol.RouteMemberRead: handleMessage(func(request *protocol.MemberReadRequest) (wire.Message, error) {
+			if m.findMemberRecord == nil {
+				return nil, protocol.Errorf(protocol.CodeNotFound, "the node answers no read without the provider")
+			}
+			record := m.findMemberRecord(request)
+			if uint64(len(record.Value)) > request.MaxValueBytes {
+				record.Value = nil
+			}
+			cosigners, _ := m.findCosigners()
+			claims := []protocol.RecordClaim{{Kind: protocol.ClaimCurrent, RecordHash: record.Record.Hash()}}
+			return &protocol.MemberReadResponse{Claims: claims, Signature: cosigners.SignMemberRead(request, claims, node.key), Records: []protocol.MemberRecord{record}}, nil
+		}),
 		protocol.RouteForce: handleMessage(func(request *protocol.ForceRequest) (wire.Message, error) {
 			if node.keyState == nil {
 				return nil, protocol.Errorf(protocol.CodeNotFound, "the node enforces no deletion")

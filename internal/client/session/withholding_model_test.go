@@ -48,6 +48,8 @@ type withholdingModel struct {
 	now      time.Duration
 	members  [4]modelMember
 	sessions []*modelSession
+	// sendsHints names the view of each report in its dial.
+	sendsHints bool
 	// delays has the start of each read and the time until its report was answered, or modelCallTimeout.
 	delays                                  [][2]time.Duration
 	sessionCount, dialCount, handshakeCount int
@@ -111,7 +113,9 @@ func (m *withholdingModel) stepSession(s *modelSession) {
 		if connection == nil {
 			connection = m.dialMember(s, request.Member)
 		}
-		connection.requests = append(connection.requests, request)
+		if connection.requests = append(connection.requests, request); m.sendsHints && !connection.isEstablished {
+			s.RecordHint(m.now, request)
+		}
 	}
 	for _, c := range s.connections {
 		if c != nil && !c.isEstablished && !s.NeedsReports() {

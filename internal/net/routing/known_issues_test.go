@@ -34,3 +34,23 @@ func TestFirstCallLeavesABusyServerWithinTwoSeconds(t *testing.T) {
 		testutil.ExpectFailure(n.t, err)
 	})
 }
+
+// Edges with many clients name retry times, as they do while the servers are down.
+func TestSessionReachesAServerWithinACallIfEveryEdgeHasLostThem(t *testing.T) {
+	runBehindEdges(t, func(n *testNetwork) {
+		for _, edge := range n.replicas[:3] {
+			edge.status.Store(statusBusy)
+		}
+		start := time.Now()
+		for _, err := n.sendRequest(Request{}); err != nil; _, err = n.sendRequest(Request{}) {
+			if time.Sleep(100 * time.Millisecond); time.Since(start) > time.Hour {
+				n.t.Fatalf("no server has answered: %v", err)
+			}
+		}
+		var err error
+		if duration := time.Since(start); duration > testTimeout {
+			err = fmt.Errorf("the first answer of a server took %v", duration)
+		}
+		testutil.ExpectFailure(n.t, err)
+	})
+}

@@ -546,6 +546,53 @@ test("expected failure: a burst of puts of different keys shares its requests", 
     await expectFailure(() => assert.ok(exchanges.mock.callCount() < keys.length, "each put has its own requests"));
   }));
 
+// A tab cannot tell another tab's running write from one whose tab has closed.
+test("expected failure: tabs that write at once send each put once", (context) =>
+  runInVirtualTime(context, async () => {
+    const countSentWrites = async (tabCount: number) => {
+      const { model, provider } = openHealthyModel();
+      provider.writeDelayMs = 200;
+      const tabs = Array.from({ length: tabCount }, () => model.openTab(false));
+      for (const tab of tabs) runDetached(resendWrites(tab.context, tab.outbox, tab.sender, () => undefined));
+      const putKeys = async (_: unknown, writer: number) => {
+        const { scope, publisher } = getElement(tabs, writer % tabCount);
+        for (let count = 0; count < 4; count++)
+          await publisher.applyMutation(
+            { scope, policy: "require", isWrite: true },
+            { key: `demo/${writer}`, value: Uint8Array.of(count) },
+          );
+      };
+      await Promise.all(Array.from({ length: 4 }, putKeys));
+      model.closeTabs();
+      return provider.received.length;
+    };
+    assert.equal(await countSentWrites(1), 16);
+    const sentCount = await countSentWrites(4);
+    await expectFailure(() => assert.equal(sentCount, 16));
+  }));
+
+// A response without a confirmation proves no conflict, so the first lost version takes an inspection.
+test("expected failure: a contended deletion needs no more round trips under background than under require", (context) =>
+  runInVirtualTime(context, async () => {
+    const countRoundTrips = async (policy: Call["policy"]) => {
+      const { model, provider, tab, key, deleteKey } = openHealthyModel();
+      provider.hasFormat2 = true;
+      await deleteKey(tab);
+      provider.writeAsOtherClient(key, hashBytes(Uint8Array.of(1)));
+      const run = provider.run.bind(provider);
+      const exchanges = context.mock.method(provider, "run", (...[call, codec, prepare]: Parameters<typeof run>) => {
+        provider.lacksQuorum = call.policy === "background";
+        return run(call, codec, prepare);
+      });
+      const lookups = context.mock.method(provider, "fetchHolder");
+      await tab.publisher.applyMutation({ scope: tab.scope, policy, isWrite: true }, { key });
+      model.closeTabs();
+      return exchanges.mock.callCount() + lookups.mock.callCount();
+    };
+    const [requiredCount, backgroundCount] = [await countRoundTrips("require"), await countRoundTrips("background")];
+    await expectFailure(() => assert.ok(backgroundCount <= requiredCount, `${backgroundCount} round trips instead of ${requiredCount}`));
+  }));
+
 test("a write whose receipt a later read confirms stays receipted in a successor", (context) =>
   runInVirtualTime(context, async () => {
     const { provider, tab, key } = openHealthyModel();
