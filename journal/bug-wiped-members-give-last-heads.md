@@ -30,4 +30,11 @@ So the guarantees assume that at most f members are faulty or have lost a confir
 
 The simulator's schedule "old disks on a side branch before a retirement" catches the mutant `restored_member_is_certain`.
 
-Seeds 3005282 and 4019832, two of 40,000, reach the cost above by chance: the provider splits the members, all restart, and the faulty one is silent. In the second, the restart precedes the conviction, and the members do not reach each other in between. The simulated owner has no `--without-aggregators`, so both fail their check of progress.
+Seeds 3005282 and 4019832, two of 40,000, reach the cost above by chance: the provider splits the members, all restart, and the faulty one is silent. In the first, the split precedes the members' first recovery, so none ever catches up from its empty disk and none gives a head. In the second, all three heads are uncertain.
+
+| Rule that would go on | Why it can lose a confirmed write |
+| --- | --- |
+| A head is certain if every head that it lacks is from a member that has answered | The three may be two restored members and a faulty one, and the silent member holds the write, of which it has told them nothing since |
+| Go on if every member that answers started with an empty disk | They see the same after three lost disks, beside a silent member that has every write |
+
+Both runs exceed A4, but they are the losses that this fix prevents, and only the owner knows whether a disk was replaced. So the simulated owner now does what `migrate` advises, and goes on without a quorum if the faulty member is silent, every other has answered or cannot catch up, and their logs conflict. The check that a last head contains each confirmed operation is unchanged.

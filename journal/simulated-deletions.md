@@ -12,11 +12,11 @@
 | A client's writes apply in the order of their calls | 13 |
 | None applies after it has failed, and each has an outcome in the end | 14 |
 
-`deletionMutants` has 11 mutants, at least two for each rule but 13, which has one. Each is caught within 20 seeds.
+`deletionMutants` has 12 mutants, at least two for each rule but 13, which has one. Each is caught within 30 seeds.
 
 ## What failed first
 
-Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 9 s, and the key was rarely left alone for that long. Six schedules of one deletion each now take two seeds in nine. The mutant that lets earlier writes be signed again is left to the model.
+Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 9 s, and the key was rarely left alone for that long. Seven schedules of one deletion each now take two seeds in nine. The mutant that lets earlier writes be signed again is left to the model.
 
 ## What is still a stand-in
 
@@ -29,10 +29,15 @@ Random calls alone missed 6 of 12 mutants in 120 seeds. A session rarely lasted 
 
 ## Failing seeds
 
-Of 20,000 seeds from 5000000 on, 10 fail. None shows a write that applied twice, out of order or after an error. They are not traced to a cause, so each may be a fault of the outbox or of the check.
+Of 20,000 seeds from 5000000 on, 10 failed. Each was a fault of the simulator. `oracle_test.go` has a test for each cause.
 
-| Check | Seeds | What the traces that were read show |
-| --- | --- | --- |
-| A client drops a pending write whose version no other client holds | 5004680, 5005767, 5010009, 5010097, 5012936, 5017079, 5017658 | In the first two, a chain of pending writes had outlasted its calls, and its first write failed. A new call of the same client took the second write's version, and that write ended `failed` too |
-| A record outlasts a running deletion by 9 s | 5007793, 5013735 | In the first, the client had several overlapping calls of the key, conditional and not, which all timed out |
-| A client of the successor keeps a pending write or an uncovered attestation | 5015522 | Not read |
+| Report | Seeds | Cause | Change |
+| --- | --- | --- | --- |
+| A client drops a pending write whose version no other client holds | 5004680, 5005767, 5010009, 5010097, 5012936, 5017079, 5017658 | Another client had written a version that the write did not know, so rule 5 failed it. The client reported that only after a search, and a new call had taken the write's version meanwhile. The check looked only at the holder of that version | A failure requires another client's write above the version for which the write was signed |
+| A record outlasts a running deletion by 9 s | 5007793, 5013735 | The seeds drew no fault, but lost 60% of the client's requests. None of five rounds had 2f + 1 answers, which G1 assumes | The 9 s restart with each round that reaches fewer correct members |
+| A client of the successor keeps a pending write | 5015522 | A lagging validator gave it the retired log's status. The simulated client took any other log's status for the retirement of its own. Both SDKs keep the logs apart | It ignores the status of an earlier log |
+
+The first check is now stricter where nobody holds the write's version, which it used to accept. Two wrong versions of it failed 18 of 1,500 seeds:
+
+- A revoked key's deletion takes the current registration version from the members, so the check must compare the signer too.
+- A stopped write's known version still rises behind the client's own forced deletion, so the check must use the one for which it was signed.

@@ -20,6 +20,8 @@ type forcingDriver struct {
 	rounds []protocol.OperationID
 	// The provider refuses the writer's requests until refusedUntilMillis.
 	refusedUntilMillis, sessionStartMillis uint64
+	// lostRoundMillis is the start of the latest round whose requests have reached fewer than 2f+1 correct members.
+	lostRoundMillis uint64
 	// isMoving says that the core goes on running in the session that starts next.
 	isMoving bool
 }
@@ -74,8 +76,12 @@ func (r *writer) runRound(round outbox.ForceRound) {
 	if w.byzantine != nil && w.drawChance(0.7) {
 		call(w, c.process, w.byzantine.process, func() (*protocol.ForceResponse, bool) { return w.inventForceResponse(), true }, receive)
 	}
+	reachedCount := len(w.aggregators)
 	for _, a := range w.aggregators {
 		if r.drawFault(w.plan.clientLossRate) {
+			if reachedCount--; reachedCount < aggregatorQuorum {
+				r.lostRoundMillis = w.nowMillis
+			}
 			continue
 		}
 		call(w, c.process, a.process, func() (response *protocol.ForceResponse, isAnswered bool) {

@@ -131,7 +131,9 @@ func (d *statusDriver) queryValidators(request *status.Request, finish func(erro
 }
 
 func (c *client) adoptStatus(proven *protocol.LogStatus, isChecked bool) {
-	if proven.LatestConfiguration().Descriptor != c.world.identity.LogDescriptor {
+	if descriptor := proven.LatestConfiguration().Descriptor; descriptor.Generation < c.world.identity.Generation {
+		return // A lagging validator still has the replaced log. Package client keeps the facts of each log apart.
+	} else if descriptor != c.world.identity.LogDescriptor {
 		proven = &protocol.LogStatus{Retired: true} // No node runs the successor.
 	}
 	c.hasSeenLogEnd = c.hasSeenLogEnd || proven.Convicted || proven.Retired

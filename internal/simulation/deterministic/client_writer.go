@@ -61,6 +61,8 @@ type mutation struct {
 	mayBeWithdrawn bool
 	// version is that of the write in the main log, or 0.
 	version uint64
+	// knownVersion is the KnownVersion for which the write was last signed.
+	knownVersion uint64
 }
 
 func newWriter(c *client) *writer {
@@ -360,7 +362,7 @@ func (r *writer) checkEvent(event *outbox.Status) {
 	changed := w.findMutation(&event.Write)
 	w.tracef("%s: the write of %.3x is %s with version %d, queued %t", r.client.name, event.Write.OperationID, event.State, event.Write.Version, event.IsQueued)
 	if event.State == outbox.Pending {
-		changed.isQueued = event.Write.Version > event.KnownVersion+1
+		changed.isQueued, changed.knownVersion = event.Write.Version > event.KnownVersion+1, event.KnownVersion
 	}
 	if event.State != outbox.Failed || changed.endMillis == 0 || r.client.branch != nil {
 		return
@@ -369,10 +371,22 @@ func (r *writer) checkEvent(event *outbox.Status) {
 	if changed.isRefused = true; changed.version > 0 {
 		w.failf(Saved, "%s reports its write of version %d as failed", r.client.name, changed.version)
 	}
-	mayLoseToOwnWrite := event.PrecedesForcedCopy || changed.IsConditional || event.Write.RegistrationVersion < w.plan.getRegistration(w.main.getSize()).GetVersion()
-	if !changed.mayBeWithdrawn && !r.isOnCopy && !mayLoseToOwnWrite && slices.ContainsFunc(r.mutations, func(own *mutation) bool { return own.version == event.Write.Version }) {
-		w.failf(Saved, "%s drops its pending write of version %d, although no other client holds that version", r.client.name, event.Write.Version)
+	registrationVersion := w.plan.getRegistration(w.main.getSize()).GetVersion()
+	isRevoked := registrationVersion > 0 && (event.Write.RegistrationVersion < registrationVersion || event.Write.Signer != getPublisherKey(registrationVersion).Public())
+	mayLoseToOwnWrite := event.PrecedesForcedCopy || changed.IsConditional || isRevoked
+	if knownVersion := min(changed.knownVersion, event.KnownVersion); !changed.mayBeWithdrawn && !r.isOnCopy && !mayLoseToOwnWrite && !r.hasConflictingWrite(knownVersion) {
+		w.failf(Saved, "%s drops its pending write of version %d, although no other client holds a version above %d: %v",
+			r.client.name, event.Write.Version, knownVersion, event.Problem)
 	}
+}
+
+// hasConflictingWrite reports whether another client's write holds a version above knownVersion, which a write without a caller must not replace.
+// The holder of the failed write's own version proves nothing: the failure may be reported after a search, by when a later call has taken that version.
+func (r *writer) hasConflictingWrite(knownVersion uint64) bool {
+	w := r.client.world
+	return slices.ContainsFunc(w.appliedWrites, func(holder *protocol.Write) bool {
+		return w.findMutation(holder).writer != r && holder.Version > knownVersion
+	})
 }
 
 // checkWrites requires that each new write of a client in the valid part of the main log applies once, in the order of the calls, and never after its refusal.
@@ -387,6 +401,7 @@ func (w *world) checkWrites() {
 
 func (w *world) checkWrite(write *protocol.Write) {
 	applied, previous := w.findMutation(write), w.lastMutation
+	w.appliedWrites = append(w.appliedWrites, write)
 	if !write.Predecessor.IsZero() {
 		w.countEvent("write applied with a predecessor")
 	}

@@ -240,6 +240,7 @@ func (s *successor) adoptWriters() {
 		parent.checkWrite(record)
 	}
 	parent.checkedSize, s.mutations, s.lastMutation = math.MaxUint64, parent.mutations, parent.lastMutation
+	s.appliedWrites = slices.Clone(parent.appliedWrites)
 	maps.Copy(s.values, parent.values)
 	var minDelayMillis uint64
 	if schedule := parent.plan.deletionSchedule; schedule != nil && schedule.hasLaterWrite {
@@ -314,11 +315,12 @@ func (d *deleter) updateStableRecord() (record *protocol.Write, sinceMillis uint
 }
 
 // checkForcingProgress requires that no record outlasts a deletion that may replace it by forcingTimeoutMillis, although the provider refuses its client.
+// G1 assumes that the client reaches 2f+1 members, so that time restarts with each round that the network keeps from them.
 func (r *writer) checkForcingProgress() {
 	w := r.client.world
 	record, sinceMillis := w.cluster.deleter.updateStableRecord()
 	registration := w.plan.getRegistration(w.main.getSize())
-	if record == nil || record.Tombstone || r.client.isOffline || !w.plan.isFaultFree() || w.nowMillis < max(sinceMillis, r.sessionStartMillis)+forcingTimeoutMillis ||
+	if record == nil || record.Tombstone || r.client.isOffline || !w.plan.isFaultFree() || w.nowMillis < max(sinceMillis, r.sessionStartMillis, r.lostRoundMillis)+forcingTimeoutMillis ||
 		(w.retirement != nil && w.getSlot() >= w.plan.retirementSlot) || (registration != nil && r.signingKey != getPublisherKey(registration.Version)) {
 		return
 	}

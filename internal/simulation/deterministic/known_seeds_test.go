@@ -18,6 +18,8 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"successor of an empty log":            13002151,
 		"full disk looks like another branch":  3001634,
 		"victim leaves with refused receipts":  3005200,
+		"restarts on a split log":              4019832,
+		"split before the first recovery":      3005282,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {

@@ -1,18 +1,21 @@
 package deterministic
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tallyrod/tallyrod/internal/aggregator/audit"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+const silentMemberEvent = "retirement of a split log without a silent member"
+
 // retirement is the owner's first step of a migration: it collects the last heads of 2f+1 aggregators, and then retires the log on the ledger.
 type retirement struct {
 	*process
 	world  *world
 	sealed []byte
-	// lastHeads is nil until it has those of a quorum.
+	// lastHeads is nil until it has those of a quorum, or the owner goes on without one.
 	lastHeads []protocol.TreeHead
 	// heldDeletions are those that came with lastHeads.
 	heldDeletions []protocol.PendingDeletion
@@ -73,13 +76,13 @@ func (r *retirement) collectLastHeads() {
 			})
 		},
 	}.run(w, r.process, func(responses []*protocol.RetireResponse) {
-		if r.isCollecting = false; r.hasQuorum(responses) || r.hasEveryRetainedHead(answered) {
-			var heads []protocol.TreeHead
+		if r.isCollecting = false; r.hasQuorum(responses) || r.hasEveryRetainedHead(answered) || r.proceedsWithoutSilentMember(answered) {
+			heads := []protocol.TreeHead{}
 			for _, response := range responses {
 				heads, r.heldDeletions = append(heads, response.Head), append(r.heldDeletions, response.Deletions...)
 			}
 			r.lastHeads, r.postingSlot = heads, w.getSlot()+w.drawBetween(0, epochBlocks)
-			w.tracef("the owner has last heads of sizes %d, %d and %d", heads[0].Size, heads[1].Size, heads[2].Size)
+			w.tracef("the owner has the last heads %v", heads)
 			w.countEvent("retirement")
 			w.checkLastHeads()
 			if w.plan.stopsRetiredServers {
@@ -100,18 +103,40 @@ func (r *retirement) hasQuorum(responses []*protocol.RetireResponse) bool {
 	return audit.HasLastHeadQuorum(r.world.genesis.Log.AggregatorGroups[0], len(responses), uncertainCount)
 }
 
-// hasEveryRetainedHead stands for the status queries that follow the timeout.
-func (r *retirement) hasEveryRetainedHead(answered protocol.MemberSet) bool {
-	w, catchingUpCount := r.world, 0
-	for _, a := range w.aggregators {
+// countCatchingUp stands for the status queries that follow the timeout.
+func (r *retirement) countCatchingUp(answered protocol.MemberSet) (count int) {
+	for _, a := range r.world.aggregators {
 		if status := a.core.GetStatus(); a.isRunning && answered&(1<<a.index) == 0 && status.IsRecovered && status.IsCatchingUp {
-			catchingUpCount++
+			count++
 		}
 	}
-	if !audit.HasEveryRetainedHead(w.genesis.Log.AggregatorGroups[0], answered.Count(), catchingUpCount) {
+	return count
+}
+
+func (r *retirement) hasEveryRetainedHead(answered protocol.MemberSet) bool {
+	w := r.world
+	if !audit.HasEveryRetainedHead(w.genesis.Log.AggregatorGroups[0], answered.Count(), r.countCatchingUp(answered)) {
 		return false
 	}
 	w.countEvent("retirement without a member that is catching up")
+	return true
+}
+
+// proceedsWithoutSilentMember stands for migrate --without-aggregators, which docs/migration.md prescribes if one member stays silent and the others
+// are no quorum on a split log, because each has answered or cannot catch up. checkLastHeads still requires every confirmed operation.
+func (r *retirement) proceedsWithoutSilentMember(answered protocol.MemberSet) bool {
+	w := r.world
+	if w.byzantine == nil || w.byzantine.answers || answered.Count()+r.countCatchingUp(answered) < groupSize-1 {
+		return false
+	}
+	longest := slices.MaxFunc(w.aggregators, func(a, b *aggregator) int { return cmp.Compare(a.log.size, b.log.size) })
+	if !slices.ContainsFunc(w.aggregators, func(a *aggregator) bool {
+		head, err := a.log.HeadAt(a.log.size)
+		return err == nil && !longest.log.contains(head)
+	}) {
+		return false
+	}
+	w.countEvent(silentMemberEvent)
 	return true
 }
 

@@ -127,6 +127,8 @@ type world struct {
 	lastMutation *mutation
 	checkedSize  uint64
 	sentWrites   []protocol.WriteWithValue
+	// appliedWrites are those of the checked entries, including an earlier log's.
+	appliedWrites []*protocol.Write
 }
 
 // Run simulates seed.
