@@ -25,6 +25,6 @@ No write applied twice, out of order, or after a definite error. The checks were
 
 | Seeds | Report | Assessment from the trace |
 | --- | --- | --- |
-| 102912, 119717, 125804, 129307, 136774, 140337, 174285 | `superseded`, although the holder of its version is retained | Each follows a successor that lacks the entry of a lower version. That fits the known issue of restored writes, here for one loaded from another tab or after a failed commit |
+| 102912, 119717, 125804, 129307, 136774, 140337, 174285 | `superseded`, although the holder of its version is retained | Each follows a successor that lacks the entry of a lower version. That was [a bug](bug-shared-load-supersedes-a-write.md) |
 | 173628 | The same | The client's earlier write took its version, and the tab had no signer. It was not traced further |
 | 102677 | A receipt is not in the log | The model's lossy migration had dropped a saved write |

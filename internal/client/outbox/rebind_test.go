@@ -136,3 +136,24 @@ func TestRevokedSignerStopsNoWriteOfAnother(t *testing.T) {
 	h.resendFor(time.Second)
 	h.expectEqual("states", h.listStates(), "[pending pending]")
 }
+
+// Only the original of a copied store can have moved the second write down to version 1, whose entry the successor lacks.
+func TestSharedLoadDoesNotSupersedeAWriteAboveAMissingVersion(t *testing.T) {
+	for isShared, expected := range map[bool]string{true: "[superseded failed]", false: "[superseded superseded]"} {
+		t.Run(fmt.Sprint("isShared=", isShared), func(t *testing.T) {
+			h := newHarness(t)
+			h.put("key", "lost")
+			h.isBlocked = true
+			h.put("key", "sent")
+			if h.isBlocked = false; !isShared {
+				h.restart()
+			}
+			h.handle(outbox.Load{Records: h.listRecords(), IsShared: true})
+			h.migrateKey(0)
+			h.writeAsOtherClient("key", "first")
+			h.writeAsOtherClient("key", "second")
+			h.resendFor(time.Minute)
+			h.expectEqual("states", h.listStates(), expected)
+		})
+	}
+}

@@ -212,8 +212,8 @@ type write struct {
 	sentWrite          protocol.Write
 	link               chainLink
 	isDirty, isRemoved bool
-	// isLoaded says that the write is from a store, which may be a copy.
-	isLoaded bool
+	// isLoaded says that the write is from a store. isRestored says that it was there when the client started, so that store may be a copy.
+	isLoaded, isRestored bool
 }
 
 func (w *write) isSigned() bool { return w.Write.Signature != protocol.Signature{} }

@@ -147,7 +147,7 @@ func (q *keyQueue) moveWritesDown(keyVersion uint64) {
 
 // mayHaveMovedDown reports whether moveWritesDown may have given version to own in the original of a copied store.
 func (o *Outbox) mayHaveMovedDown(own *write, version uint64) bool {
-	return own.isLoaded && own.IsUnconditional && o.isForEarlierLog(own) && own.KnownVersion < version && version < own.Write.Version
+	return own.isRestored && own.IsUnconditional && o.isForEarlierLog(own) && own.KnownVersion < version && version < own.Write.Version
 }
 
 // closeGap withdraws the sent writes whose previous version a successor log lacks, because later ones would wait for it without end.

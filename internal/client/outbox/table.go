@@ -46,6 +46,7 @@ func (e Load) apply(o *Outbox) {
 		} else {
 			o.unlinkWrite(loaded)
 		}
+		loaded.isRestored = loaded.isRestored || !e.IsShared
 		if loaded.Record, loaded.storedState, loaded.isLoaded = record, record.State, true; record.State == Receipted {
 			receiptedVersions[queue.key] = max(receiptedVersions[queue.key], record.Write.Version)
 		}

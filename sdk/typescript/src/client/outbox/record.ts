@@ -70,8 +70,10 @@ export interface OwnWrite extends WriteRecord {
   isRefused?: boolean;
   /** Says that another client of the store has obtained the receipt. */
   isSentElsewhere?: boolean;
-  /** Says that the write is from a store, which may be a copy. */
+  /** Says that the write is from a store. */
   isLoaded?: boolean;
+  /** Says that the store had the write when the client started, so that store may be a copy. */
+  isRestored?: boolean;
   /** Says that a call of this client has created the write. */
   isLocal?: boolean;
   /** Says that the write is archived or deleted. */

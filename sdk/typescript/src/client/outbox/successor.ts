@@ -150,7 +150,7 @@ export function moveWritesDown(queue: KeyQueue, keyVersion: number): void {
 /** Reports whether `moveWritesDown` may have given `version` to `own` in the original of a copied store. */
 export function mayHaveMovedDown(outbox: Outbox, own: OwnWrite, version: number): boolean {
   return (
-    !!own.isLoaded && !!own.isUnconditional && isForEarlierLog(outbox, own) && own.knownVersion < version && version < own.write.version
+    !!own.isRestored && !!own.isUnconditional && isForEarlierLog(outbox, own) && own.knownVersion < version && version < own.write.version
   );
 }
 

@@ -33,6 +33,7 @@ export function loadRecords(outbox: Outbox, records: WriteRecord[], isShared: bo
     saveFields(outbox, [known]);
     if (known) unlinkWrite(outbox, known);
     const loaded: OwnWrite = Object.assign(known ?? {}, record, { isLoaded: true, isRemoved: record.isArchived });
+    loaded.isRestored ||= !isShared;
     const receiptedVersion = receiptedVersions.get(queue.key) ?? 0;
     if (record.state === "receipted") receiptedVersions.set(queue.key, Math.max(receiptedVersion, record.write.version));
     insertWrite(outbox, loaded);
