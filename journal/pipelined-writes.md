@@ -57,6 +57,7 @@ One Node.js client with a `MemoryStore` wrote one key for 8 s under `require`, w
 
 A call with its own `signal` has no known deadline, so the outbox could not shed a backlog of writes that are not chained. Each call then reached the head of its queue with no time left. The driver now takes the longest of the key's last three calls that timed out as the timeout, until the backlog ends.
 A call with a longer timeout can be shed by that estimate. Its error then says that it was not written. No rule avoids that: until its signal aborts, such a call looks like one with the short timeout, and admitting those is what stops the key. The call cannot wait beside the queue either, because the writes of a key keep their order.
+Only calls that time out with a write count. One that ends unsigned leaves nothing for its successor to send, so three calls with short timeouts behind a slow write no longer shed the later ones.
 
 ## What the model found
 
