@@ -39,7 +39,7 @@
 //  7. Failure of a request. If a request of several writes is refused, or exceeds 256 KiB and fails in any way, its writes next go in
 //     requests of at most half its size. A single write that is refused with 413, and that a read does not show as applied, is withdrawn.
 //     So is a put that is refused with 424, if a deletion that the client can sign waits behind it. Each conditional deletion behind the
-//     put then moves down. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
+//     put then moves down, and replaces only a version that it knew or an earlier write of the client. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
 //     has replaced its signer. Neither 413 nor 403 withdraws a deletion that the client can sign and force.
 //     Resending takes the keys in turn, so one write cannot block those of other keys.
 //  8. Withdrawal. A withdrawn write is no longer sent, and becomes failed or receipted when the holder of its version is seen, or failed if

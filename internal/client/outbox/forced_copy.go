@@ -169,6 +169,8 @@ func (o *Outbox) mayReplaceRecord(f *forcing, state *protocol.KeyState, answer *
 		return false
 	case own != nil && own.State == Receipted && state.Version >= own.Write.Version:
 		return false
+	case own != nil && own.HasCondition && (state.Version > own.KnownVersion || state.WriteNonce != own.Write.Binding.Nonce):
+		return false // Its previous version is no longer the one that its caller expected, so another client's write with that number does not meet the condition.
 	}
 	return f.isRunning() || mayReplaceAfterCall(f, state, answer)
 }
@@ -244,7 +246,7 @@ func (f *forcing) getExpectedVersion() (version uint64, isConditional bool) {
 	if f.write == nil {
 		return f.task.ExpectedVersion, f.task.IsConditional
 	}
-	return f.write.Write.GetPreviousVersion(), !f.write.IsUnconditional
+	return f.write.Write.GetPreviousVersion(), !f.write.IsUnconditional || f.write.HasCondition
 }
 
 // mayReplaceAfterCall reports whether the record in state is none that another client may have written after the deletion's call.

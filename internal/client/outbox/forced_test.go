@@ -877,3 +877,87 @@ func TestEveryDeletionOfABatchIsForcedAndARevocationNeedsNoSlot(t *testing.T) {
 		h.expectError(result.Err, clienterror.ErrDeletionForced)
 	}
 }
+
+// startReleasedDeletion starts a deletion that expects the last of putCount pending puts, of which the first is withdrawn for lack of space.
+func (h *forcingHarness) startReleasedDeletion(putCount uint64) (outbox.CallID, protocol.OperationID) {
+	h.isBlocked = true
+	for index := range putCount {
+		h.put("key", fmt.Sprint("put", index))
+	}
+	deletion := h.newPut("key", "deleted")
+	deletion.IsConditional, deletion.ExpectedVersion = true, 1+putCount
+	call := h.submit(deletion)
+	h.isBlocked, h.maxRequestBytes, h.oversizeCode = false, 0, protocol.CodeNoSpace
+	for _, expected := range []outbox.RequestKind{outbox.Send, outbox.Inspect} {
+		request := h.poll(call).Request
+		h.expectEqual("request kind", request.Kind, expected)
+		h.performRequest(call, request)
+	}
+	h.commit()
+	status, _ := h.FindWrite(deletion.OperationID)
+	h.expectEqual("version of the deletion", status.Write.Version, 1+putCount)
+	return call, deletion.OperationID
+}
+
+func TestReleasedDeletionReplacesNoWriteOfAnotherClient(t *testing.T) {
+	for _, putCount := range []uint64{1, 2} {
+		for _, otherCount := range []int{1, 2, 3} {
+			t.Run(fmt.Sprintf("putCount=%d,otherCount=%d", putCount, otherCount), func(t *testing.T) {
+				h := newForcingHarness(t)
+				h.startReleasedDeletion(putCount)
+				for range otherCount {
+					h.writeAsOtherClient("key", "other")
+				}
+				h.forceFor(10 * time.Second)
+				h.expectEqual("number of offers", len(h.offered), 0)
+			})
+		}
+	}
+}
+
+func TestCopyOfAReleasedDeletionSkipsNoVersion(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		for _, hasOtherWrite := range []bool{false, true} {
+			t.Run(fmt.Sprintf("isRestarted=%t,hasOtherWrite=%t", isRestarted, hasOtherWrite), func(t *testing.T) {
+				h := newForcingHarness(t)
+				_, id := h.startReleasedDeletion(1)
+				if isRestarted {
+					h.restart()
+				}
+				h.forceFor(4 * time.Second)
+				h.expectEqual("version of the copy", h.offered[0].Version, 2)
+				entries, state := "[first deleted]", outbox.Receipted
+				if hasOtherWrite {
+					h.writeAsOtherClient("key", "other")
+					entries, state = "[first other]", outbox.Failed
+				}
+				h.forceFor(4 * time.Second)
+				h.applyCopies()
+				h.restart()
+				h.resendFor(time.Minute)
+				h.expectEntries(entries)
+				h.expectState(id, state)
+			})
+		}
+	}
+}
+
+func TestReleasedDeletionFollowsItsPutIfThatAppliesBeforeTheCopy(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startReleasedDeletion(1)
+	h.forceFor(4 * time.Second)
+	h.replayReceived()
+	h.expectError(h.finishCall(call)[0].Err, nil)
+	h.expectEntries("[first put0 deleted]")
+}
+
+// The successor has lost version 1, and has given it to another client's write.
+func TestReleasedDeletionGetsNoCopyForASuccessor(t *testing.T) {
+	h := newForcingHarness(t)
+	h.startReleasedDeletion(1)
+	h.log["key"] = nil
+	h.startSuccessor()
+	h.writeAsOtherClient("key", "other")
+	h.forceFor(10 * time.Second)
+	h.expectEqual("number of offers", len(h.offered), 0)
+}

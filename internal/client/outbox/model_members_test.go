@@ -39,6 +39,18 @@ func TestForcingOutboxMatchesItsModel(t *testing.T) {
 	}
 }
 
+func TestForcingOutboxMatchesItsModelOnLowDisks(t *testing.T) {
+	for offset := range *modelSeedCount {
+		m := newForcingModel(t, *firstForcingSeed+offset)
+		m.hasLowDisks, m.refusal = true, true
+		for range 250 {
+			m.runRandomEvent()
+		}
+		m.drain()
+		m.checkOutcomes()
+	}
+}
+
 // Each of these seeds has found a bug.
 func TestForcingRegressionSeeds(t *testing.T) {
 	for _, seed := range []uint64{4566, 13614, 26458, 39751, 43454, 72177, 85156, 1012761} {
@@ -48,12 +60,17 @@ func TestForcingRegressionSeeds(t *testing.T) {
 
 // checkForcingSeed returns the number of applied copies.
 func checkForcingSeed(t *testing.T, seed uint64) int {
+	m := newForcingModel(t, seed)
+	m.runAndCheck()
+	return m.forcedCount
+}
+
+func newForcingModel(t *testing.T, seed uint64) *model {
 	m := newModel(t, seed)
 	m.hasForcing, m.hasNonces, m.hasFormat2, m.otherWriter = true, true, true, m.otherWriter || seed%3 == 0
 	m.limits.MaxForcingSlots, m.limits.ForceDelay = 1+int(seed%5), []time.Duration{time.Second, 3 * time.Second}[seed/2%2]
 	m.restart()
-	m.runAndCheck()
-	return m.forcedCount
+	return m
 }
 
 // runForcingEvent reports whether it has drawn an event that concerns only forced deletions.

@@ -80,6 +80,7 @@ func (m *model) applyWrite(write protocol.Write) {
 		return put.Key == write.Key && put.blocksDeletion
 	})
 	m.requiref(!applied.IsConditional || write.GetPreviousVersion() == applied.ExpectedVersion || isReleased, "write %d ignores its condition", applied.number)
+	m.requiref(!applied.IsConditional || write.GetPreviousVersion()+1 == write.Version, "conditional write %d skips a version", applied.number)
 }
 
 // checkReplacedWrites requires that write follows only the client's earlier writes, and those that overlap its call.

@@ -116,6 +116,9 @@ type Record struct {
 	PrecedesForcedCopy bool `sample:"-"`
 	// HasGap says that the pending write which this conditional one expected is gone, so its version does not imply its KnownVersion.
 	HasGap bool `sample:"-"`
+	// HasCondition says that the deletion has an expected version, and is IsUnconditional only so that it moves down behind a put without space.
+	// It replaces no version above KnownVersion, and its copy skips none.
+	HasCondition bool `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -138,6 +141,7 @@ func (r *Record) codeState(c *wire.Codec) {
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
 		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy, &r.IsForcedOnly, &r.HasGap,
+		&r.HasCondition,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {

@@ -113,6 +113,16 @@ func (r *writer) leakCopy(forced protocol.Write) {
 	}
 }
 
+// hasLowDisks reports whether the servers answer the writer's reads, and refuse its puts after the first for lack of space.
+func (r *writer) hasLowDisks() bool {
+	schedule := r.origin.plan.deletionSchedule
+	return schedule != nil && schedule.hasPutWithoutSpace && len(r.mutations) > 1 && !r.origin.faults.hasEnded
+}
+
+func (r *writer) lacksSpaceFor(request *outbox.Request) bool {
+	return r.hasLowDisks() && request.Kind == outbox.Send && !request.Writes[0].Write.Tombstone
+}
+
 // refuseRequest fails request at once or at its timeout. The provider may keep its writes.
 func (r *writer) refuseRequest(call outbox.CallID, request *outbox.Request, deadlineMillis uint64, finish func(outbox.Event)) {
 	w := r.client.world

@@ -259,7 +259,12 @@ func (r *writer) driveCall(call outbox.CallID, deadlineMillis uint64, finish fun
 		finish()
 	case polled.Request == nil:
 		continueAfter(writerPollMillis)
-	case w.nowMillis < r.refusedUntilMillis && !r.origin.faults.hasEnded:
+	case r.lacksSpaceFor(polled.Request):
+		w.findMutation(&polled.Request.Writes[0].Write).mayBeWithdrawn = true
+		w.scheduleOn(r.client.process, writerPollMillis, func() {
+			finishRequest(outbox.RequestFailed{Call: call, Err: protocol.Errorf(protocol.CodeNoSpace, "the aggregators' disks are low")})
+		})
+	case w.nowMillis < r.refusedUntilMillis && !r.origin.faults.hasEnded && (polled.Request.Kind == outbox.Send || !r.hasLowDisks()):
 		r.refuseRequest(call, polled.Request, deadlineMillis, finishRequest)
 	case polled.Request.Kind == outbox.Send:
 		r.sendWrites(call, polled.Request, finishRequest)

@@ -27,6 +27,8 @@ type deletionSchedule struct {
 	// isUnsigned lets another client write the record, so that the writer has no version. hasLaterPut ends the refusal with the call, and then puts the key.
 	isUnsigned, hasLaterPut bool
 	isConditional           bool
+	// hasPutWithoutSpace starts a put that the servers refuse with status 424. The deletion expects its version, and another client writes twice during that call.
+	hasPutWithoutSpace bool
 }
 
 var deletionSchedules = []deletionSchedule{
@@ -36,6 +38,7 @@ var deletionSchedules = []deletionSchedule{
 	{timeoutMillis: 60_000, hasLaterWrite: true, hasMigration: true, isUnsigned: true},
 	{timeoutMillis: 3400, hasLaterWrite: true, isUnsigned: true, hasLaterPut: true},
 	{timeoutMillis: 3400, hasLaterWrite: true, isUnsigned: true, isConditional: true},
+	{timeoutMillis: 10_000, isConditional: true, hasPutWithoutSpace: true},
 }
 
 // deletionPlan describes WorkloadDeletions.
@@ -103,6 +106,11 @@ func (r *writer) runSchedule(schedule *deletionSchedule) {
 	}
 	if startCall(3000, true); schedule.hasLaterPut {
 		startCall(3400+schedule.timeoutMillis, false)
+	}
+	if schedule.hasPutWithoutSpace {
+		startCall(2000, false)
+		w.scheduleMillis(5000, w.writeAsOtherClient)
+		w.scheduleMillis(5400, w.writeAsOtherClient)
 	}
 	if schedule.hasCrash {
 		w.scheduleOn(c.process, 3500, func() { c.stopSession(10) })
@@ -175,6 +183,9 @@ func (r *writer) drawDeletion(put *mutation) (timeoutsMillis []uint64) {
 		put.IsConditional, put.ExpectedVersion = true, w.main.getRecord().GetVersion()+drawElement[uint64](w.random, 0, 0, 0, 1)
 	} else if schedule != nil && schedule.isConditional && put.ValueHash.IsZero() {
 		put.IsConditional, put.ExpectedVersion = true, w.main.getRecord().GetVersion()
+		if schedule.hasPutWithoutSpace {
+			put.ExpectedVersion++
+		}
 	}
 	w.tracef("%s: the call for %.3x starts with %d bytes, conditional %t on %d", r.client.name, put.OperationID, len(put.Value), put.IsConditional, put.ExpectedVersion)
 	if schedule != nil && put.ValueHash.IsZero() {

@@ -47,7 +47,9 @@ func TestDeletionIsOverdueOnlyIfItsRoundsReachAQuorum(t *testing.T) {
 		t.Run(fmt.Sprint("losesRequests ", losesRequests), func(t *testing.T) {
 			w := newWorld(0, Options{Workload: WorkloadDeletions})
 			w.plan.deletionSchedule = &deletionSchedule{timeoutMillis: 60_000, isUnsigned: true}
-			w.runUntil(t, func() bool { return len(w.clients) > 0 && w.clients[0].writer != nil && len(w.clients[0].writer.mutations) > 0 })
+			w.runUntil(t, func() bool {
+				return len(w.clients) > 0 && w.clients[0].writer != nil && len(w.clients[0].writer.mutations) > 0
+			})
 			r := w.clients[0].writer
 			if w.plan.deletionSchedule = nil; losesRequests {
 				w.plan.clientLossRate = 1

@@ -151,8 +151,15 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
     forcedEntry: encodeVersioned(OutboxEntry, {
       ...decode(OutboxEntry, encodeRecord(convertEntry(outboxWrite, false))),
       hasForcedCopy: false,
-      orderingFacts: { forcedCopy: { ...write, version: 109 }, precedesForcedCopy: true, isForcedOnly: false, hasGap: true },
+      orderingFacts: {
+        forcedCopy: { ...write, version: 109 },
+        precedesForcedCopy: true,
+        isForcedOnly: false,
+        hasGap: true,
+        hasCondition: undefined,
+      },
     }),
+    releasedEntry: bytesToHex(encodeRecord({ ...convertEntry(outboxWrite, false), isUnconditional: true, hasCondition: true })),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

@@ -287,6 +287,27 @@ test("a conditional deletion applies behind a put that is refused for lack of sp
     }
   }));
 
+for (const otherWriteCount of [0, 2]) {
+  test(`the copy of a conditional deletion behind a put without space skips no version, with ${otherWriteCount} other writes`, (context) =>
+    runInVirtualTime(context, async () => {
+      const { model, provider, tab, key } = openHealthyModel();
+      Object.assign(provider, { hasFormat2: true, hasMembers: true });
+      const applyMutation = (change: KeyChange) =>
+        tab.scope.run((scope) => tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, change), { timeoutMs: 10_000 });
+      await applyMutation({ key, value: Uint8Array.of(1) });
+      Object.assign(provider, { isHealthy: false, faults: [], hasLowDisks: true });
+      await assert.rejects(applyMutation({ key, value: new Uint8Array(MAX_VALUE_BYTES + 1) }), /no space/);
+      const deletion = isFulfilled(applyMutation({ key, expectedVersion: 2 }));
+      await tab.outbox.changes.waitUntil(tab.scope, () => tab.outbox.listRecords().some(({ state }) => state === "withdrawn"));
+      provider.outageEndsAt = Date.now() + 20_000;
+      for (let count = 0; count < otherWriteCount; count++) provider.writeAsOtherClient(key, "01".repeat(32));
+      await deletion;
+      model.closeTabs();
+      const record = getElement(provider.listRecords(key), -1);
+      assert.deepEqual([record.version, !!record.forced], otherWriteCount === 0 ? [2, true] : [3, false]);
+    }));
+}
+
 test("confirmed writes keep their receipts in a successor that starts with them", (context) =>
   runInVirtualTime(context, async () => {
     const { model, provider, tab, key, deleteKey } = openHealthyModel();
@@ -394,6 +415,32 @@ test("a write for an earlier log is superseded after one search", (context) =>
     assert.equal((await deleteKey(model.openTab(false))).version, 3);
   }));
 
+// Only the original of a copied store can have moved the second write down to version 1, whose entry the successor lacks.
+for (const [isOpenBefore, expected] of [
+  [true, "failed"],
+  [false, "superseded"],
+] as const) {
+  test(`a write above a missing version is ${expected} in a tab that has opened ${isOpenBefore ? "before" : "after"} it`, (context) =>
+    runInVirtualTime(context, async () => {
+      const { model, provider, tab, key, deleteKey, createPendingWrite } = openHealthyModel();
+      const earlier = model.openTab(false);
+      await earlier.outbox.loadChanges();
+      await deleteKey(tab);
+      await createPendingWrite();
+      provider.generation++;
+      provider.records.delete(key);
+      provider.writeAsOtherClient(key);
+      provider.pruneEntries();
+      provider.writeAsOtherClient(key);
+      const other = isOpenBefore ? earlier : model.openTab(false);
+      await resendPending(other, other, key);
+      assert.deepEqual(
+        other.outbox.listRecords().map(({ state }) => state),
+        ["superseded", expected],
+      );
+    }));
+}
+
 test("a write without a signature blocks no other signer", (context) =>
   runInVirtualTime(context, async () => {
     const { model, provider, deleteKey, createPendingWrite } = openHealthyModel();
@@ -460,21 +507,31 @@ test("canceled calls do not shed a call with a long timeout", (context) =>
     assert.deepEqual(await Promise.all([...kept, runCall(), runCall(), runCall()]), Array(8).fill(true));
   }));
 
-test("expected failure: calls that time out do not shed a call with a longer timeout", (context) =>
+/** Starts puts with `earlierTimeoutsMs` on a key whose writes take 1 s, and returns whether two later ones with a timeout of 60 s succeed. */
+async function runCallsBehindTimeouts(earlierTimeoutsMs: number[]): Promise<boolean[]> {
+  const { provider, tab, key } = openHealthyModel();
+  provider.writeDelayMs = 1000;
+  const runCall = (timeoutMs: number) => {
+    const controller = new AbortController();
+    void sleep(timeoutMs).then(() => controller.abort(new DOMException("", "TimeoutError")));
+    const apply = (scope: Scope) =>
+      tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value: Uint8Array.of(1) });
+    return isFulfilled(tab.scope.run(apply, { signal: controller.signal }));
+  };
+  await runCall(60_000);
+  for (const timeoutMs of earlierTimeoutsMs) void runCall(timeoutMs);
+  await sleep(500);
+  return Promise.all([runCall(60_000), runCall(60_000)]);
+}
+
+test("calls that time out unsigned do not shed a call with a longer timeout", (context) =>
   runInVirtualTime(context, async () => {
-    const { provider, tab, key } = openHealthyModel();
-    provider.writeDelayMs = 1000;
-    const runCall = (timeoutMs: number) => {
-      const controller = new AbortController();
-      void sleep(timeoutMs).then(() => controller.abort(new DOMException("", "TimeoutError")));
-      const apply = (scope: Scope) =>
-        tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value: Uint8Array.of(1) });
-      return isFulfilled(tab.scope.run(apply, { signal: controller.signal }));
-    };
-    await runCall(60_000);
-    for (const timeoutMs of [60_000, 60_000, 60_000, 60_000, 4000, 4000, 4000]) void runCall(timeoutMs);
-    await sleep(500);
-    const results = await Promise.all([runCall(60_000), runCall(60_000)]);
+    assert.deepEqual(await runCallsBehindTimeouts([60_000, 60_000, 60_000, 60_000, 4000, 4000, 4000]), [true, true]);
+  }));
+
+test("expected failure: calls that time out with a write do not shed a call with a longer timeout", (context) =>
+  runInVirtualTime(context, async () => {
+    const results = await runCallsBehindTimeouts([60_000, 60_000, 60_000, 3600, 3800, 4000]);
     await expectFailure(() => assert.deepEqual(results, [true, true]));
   }));
 

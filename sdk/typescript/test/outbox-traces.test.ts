@@ -45,6 +45,7 @@ const FLAGS = [
   "precedesForcedCopy",
   "isForcedOnly",
   "hasGap",
+  "hasCondition",
 ] as const;
 const ERROR_CODES = Object.entries<ErrorCode>({
   conflict: "conflict",

@@ -63,7 +63,9 @@ export const OutboxEntry = versioned(
       }),
     ),
     hasForcedCopy: trailing(bool),
-    orderingFacts: trailing(struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag, hasGap: flag })),
+    orderingFacts: trailing(
+      struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag, hasGap: flag, hasCondition: trailing(bool) }),
+    ),
   }),
 );
 export type OutboxEntry = Infer<typeof OutboxEntry>;
@@ -86,7 +88,7 @@ export function convertState(state: Outcome["state"]): WriteState {
 
 /** Returns the stored form of `record`. */
 export function encodeRecord(record: WriteRecord): Uint8Array {
-  const hasOrderingFacts = [record.forcedCopy, record.precedesForcedCopy, record.hasGap].some(Boolean);
+  const hasOrderingFacts = [record.forcedCopy, record.precedesForcedCopy, record.hasGap, record.hasCondition].some(Boolean);
   return encode(OutboxEntry, {
     ...record,
     predecessorId: NO_PREDECESSOR,

@@ -158,10 +158,13 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
   const isRunning = !!caller && (!own || (isActive(own) && !own.precedesForcedCopy));
   if (state.version === 0 || !hasFormat2(binding) || (!previous && (state.isTombstone || followsAnotherDeletion(outbox, forcing))))
     return undefined;
+  const isUnconditional = own?.isUnconditional && !own.hasCondition;
   if (own) {
+    // Its previous version is no longer the one that its caller expected, so another client's write with that number does not meet the condition.
+    if (own.hasCondition && (state.version > own.knownVersion || binding.nonce !== own.write.binding?.nonce)) return undefined;
     if (own.state === "receipted" && state.version >= own.write.version) return undefined;
     if (!isRunning && !mayReplaceAfterCall(own, queue, state)) return undefined;
-    if (own.precedesForcedCopy || !canSign(outbox, own) || (current && !own.isUnconditional && state.version + 1 !== current.version))
+    if (own.precedesForcedCopy || !canSign(outbox, own) || (current && !isUnconditional && state.version + 1 !== current.version))
       return current;
   }
   let registrationVersion = outbox.isOwner ? 0 : ((current ?? own?.write)?.registrationVersion ?? 0);
@@ -182,7 +185,7 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
     signer: outbox.signerKey ?? ZERO_HASH,
     signature: NO_SIGNATURE,
   });
-  const expectedVersion = own ? (own.isUnconditional ? undefined : getPreviousVersion(own.write)) : caller?.expectedVersion;
+  const expectedVersion = own ? (isUnconditional ? undefined : getPreviousVersion(own.write)) : caller?.expectedVersion;
   if (expectedVersion !== undefined) {
     // Such a copy makes an earlier one void only if that has a limit of at most the expected version.
     const followsWrite =
