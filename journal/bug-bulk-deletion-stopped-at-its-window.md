@@ -17,4 +17,6 @@
 
 **Result.** The script's first run now deletes all 4,300 keys. It still exits 1, because it has no receipts. With 20,000 keys on busy cores, the rate fell from 58 to about 25 keys a second, and 13,898 were deleted after 400 s. That decline is not traced.
 
+**Still open.** Each key takes three rounds at the members, and 16 keys have one at a time. With a round trip of 100 ms, the core offers 1,024 deletions in 22 s (`TestBulkDeletionIsForcedWithinItsCall`). More slots would put that load on the aggregators in every stall, and a request for several keys needs a new route.
+
 **Tests.** `TestLongDeleteFileReachesEveryKeyWithoutAReceipt`, `TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached`.

@@ -10,6 +10,8 @@
 
 **Still open.** The client's mutex is held during a signature, so its reads wait too, and their timeouts run. Signing outside it would need the rerun of events that the TypeScript outbox has. Releasing the mutex around the signer alone is unsafe: a response's event signs in the middle of the session's update, which a concurrent read would then see half done.
 
+**A failed attempt** released the mutex around the signer, made every other event wait for the running one, and let reads skip their events of the outbox. A read without a store then returned, and one with a store still waited, in 3 of 3 runs each: it commits the session and the outbox together, and the end of a commit is an event.
+
 **Cost.** A signer that fails once delays a write by up to 2 s more.
 
 **Tests.** `TestPausePostponesADefaultTimeout`, `TestTimeInTheSignerDoesNotMakeADeletionLate`, `TestDeniedSignatureEndsItsCallWithoutAnotherPrompt` and `TestLongTimeInTheSignerEndsNoCall`.
