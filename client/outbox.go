@@ -368,6 +368,17 @@ func (c *Client) ListWrites() (statuses []WriteStatus) {
 	return statuses
 }
 
+// CountForcedDeletions returns the number of deletions that the aggregators have acknowledged to this Client, or have shown to need no forcing.
+// It includes those whose calls have ended, so it shows a bulk deletion's progress while the provider gives no receipts.
+func (c *Client) CountForcedDeletions() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.outbox == nil {
+		return 0
+	}
+	return c.outbox.CountForcedDeletions()
+}
+
 func newWriteStatus(write *outbox.Status) WriteStatus {
 	status := WriteStatus{
 		Key: write.Write.Key, Version: write.Write.Version, State: WriteState(write.State), ValueHash: write.Write.ValueHash,

@@ -20,3 +20,11 @@
 **Still open.** Each key takes three rounds at the members, and 16 keys have one at a time. With a round trip of 100 ms, the core offers 1,024 deletions in 22 s (`TestBulkDeletionIsForcedWithinItsCall`). More slots would put that load on the aggregators in every stall, and a request for several keys needs a new route.
 
 **Tests.** `TestLongDeleteFileReachesEveryKeyWithoutAReceipt`, `TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached`.
+
+## The command gave up while it was forcing
+
+A later independent test had the provider answer the reads and refuse the writes. Four runs left 4,997, 2,917, 2,483 and 2,330 of 8,000 keys. Most deletions were forced after their 10 s call, which the command did not see, so it stopped after 30 s without apparent progress.
+
+The outbox now counts each entry once when the members have acknowledged it or need no copy, and the command's timer follows that count instead of the calls' errors. The script's first run deletes all 8,000 keys in 70 s. `TestDeletionThatIsForcedAfterItsCallIsCountedOnce` shows the count.
+
+A rerun still adds a second deletion for each key that has a pending one. Skipping those was rejected: a deletion whose call has ended removes no later write, so only a new one is sure to apply.

@@ -105,16 +105,19 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 		return err
 	}
 	d.mayHaveLostPuts = c.MayHaveUnappliedWrite("") // No write in the outbox has an empty key.
-	errStalled := fmt.Errorf("no deletion was receipted for %s", deletionStallTimeout)
+	errStalled := fmt.Errorf("no deletion was receipted or forced for %s", deletionStallTimeout)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// The clock stands still while the client waits for its signer.
 	startedAt, earlierSignerTime, progressAt := time.Now(), c.GetSignerTime(), new(atomic.Int64)
 	readClock := func() time.Duration { return time.Since(startedAt) - (c.GetSignerTime() - earlierSignerTime) }
 	go func() {
-		for remaining := deletionStallTimeout; remaining > 0; remaining = time.Duration(progressAt.Load()) + deletionStallTimeout - readClock() {
-			if wait.Sleep(ctx, max(remaining, deletionRetryInterval)) != nil {
+		for forcedCount := c.CountForcedDeletions(); readClock() < time.Duration(progressAt.Load())+deletionStallTimeout; {
+			if wait.Sleep(ctx, deletionRetryInterval) != nil {
 				return
+			} else if count := c.CountForcedDeletions(); count > forcedCount {
+				forcedCount = count
+				progressAt.Store(int64(readClock()))
 			}
 		}
 		cancel(errStalled)
@@ -219,9 +222,6 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, deletions []client.Mutation) (finished []client.WriteResult) {
 	var pending []client.WriteResult
 	for _, result := range c.WriteBatch(ctx, deletions) {
-		if errors.Is(result.Err, client.ErrDeletionForced) {
-			d.reportProgress()
-		}
 		if result.State != "" && result.State != client.WriteFailed && isRetryableDeletionError(result.Err) {
 			pending = append(pending, result)
 		} else {

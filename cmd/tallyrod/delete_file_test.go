@@ -80,7 +80,7 @@ func TestLongDeleteFileFailsWithoutProgress(t *testing.T) {
 	c := startStalledDeletion(t, 300)
 	defer c.signalRole(deployment.RoleServer, syscall.SIGCONT)
 	_, message := c.runWithCode(exitFailure, "", "delete --file keys.txt")
-	c.expectContains(message, "no deletion was receipted for 30s")
+	c.expectContains(message, "no deletion was receipted or forced for 30s")
 	c.expectContains(message, "0 of 300 deletions are receipted")
 }
 

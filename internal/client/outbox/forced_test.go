@@ -113,6 +113,21 @@ func TestDeletionIsForcedAfterItsCall(t *testing.T) {
 	}
 }
 
+func TestDeletionThatIsForcedAfterItsCallIsCountedOnce(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startDeletion(true)
+	h.endCall(call)
+	h.areMembersDown = true
+	h.forceFor(time.Minute)
+	h.expectEqual("the count without members", h.CountForcedDeletions(), uint64(0))
+	h.areMembersDown = false
+	h.forceFor(5 * time.Minute)
+	h.expectEqual("the count", h.CountForcedDeletions(), uint64(1))
+	h.restart()
+	h.forceFor(5 * time.Minute)
+	h.expectEqual("the count after a restart", h.CountForcedDeletions(), uint64(1))
+}
+
 func TestShortRunForcesAStoredDeletion(t *testing.T) {
 	h := newForcingHarness(t)
 	call, _ := h.startDeletion(true)

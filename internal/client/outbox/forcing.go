@@ -38,6 +38,8 @@ type forcing struct {
 	// isIdle says that the latest answer has left nothing to offer. isUnanswered says that the latest offer got no quorum of responses.
 	isIdle, isUnanswered  bool
 	hasStarted, isRemoved bool
+	// isCounted says that Outbox.forcedCount includes the deletion.
+	isCounted bool
 }
 
 // runningRound is a ForceRound that has no ForceAnswered yet.
@@ -305,6 +307,9 @@ func (e ForceAnswered) apply(o *Outbox) {
 		f.isUnanswered = round.Copy != nil && !f.isAcknowledged && f.getCaller() != nil
 	default:
 		o.recordMemberAnswer(f, &memberAnswer{ForceAnswered: e, round: &round.ForceRound})
+		if f.write != nil && !f.isCounted && (f.isAcknowledged || f.isIdle) {
+			f.isCounted, o.forcedCount = true, o.forcedCount+1
+		}
 	}
 	switch delay := min(max(2*f.retryDelay, o.config.MinResendDelay), o.config.MaxForcingDelay); {
 	case f.mayOffer && (round.Copy == nil || *round.Copy != *f.getCopy()):
@@ -319,6 +324,9 @@ func (e ForceAnswered) apply(o *Outbox) {
 		f.retryAt, f.mayOffer = o.now+o.config.MinResendDelay, false
 	}
 }
+
+// CountForcedDeletions returns the number of entries whose copy the members have acknowledged since the start, or that have needed none.
+func (o *Outbox) CountForcedDeletions() uint64 { return o.forcedCount }
 
 // deferFailure keeps the caller of a deletion waiting after cause, until the members have been asked. It reports whether it does.
 func (o *Outbox) deferFailure(t *task, cause error) bool {

@@ -128,6 +128,7 @@ type Outbox struct {
 	rounds   map[protocol.OperationID]*forcing
 	// forcingWakeAt is 0, or the time by which the driver sends the next PollForcing.
 	forcingWakeAt time.Duration
+	forcedCount   uint64
 
 	// unsettled and effects belong to the current event.
 	unsettled []*keyQueue
