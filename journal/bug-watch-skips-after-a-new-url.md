@@ -8,4 +8,6 @@ Found by an independent, model-run test. The receiver refused an expired token i
 
 Keeping a cursor for each URL and starting a new one from the others was rejected. The latest of them can skip changes, and the earliest is pruned after two rotations. Two receivers cannot share a state directory anyway, because a watch holds its lock.
 
-Tests: `TestWatchResumesWithoutAGap`, `TestWatchKeepsTheCursorThatTheFourthReleaseNamedByItsURL`.
+That was a wrong guess: a later independent test had two receivers take turns on one directory. After the upgrade, the second resumed from the first one's cursor and lost three changes. A receiver whose own file of the fourth release still exists now keeps using it.
+
+Tests: `TestWatchResumesWithoutAGap`, `TestWatchKeepsTheCursorsOfTwoReceiversOfTheFourthRelease`, `TestWatchKeepsTheCursorThatTheFourthReleaseNamedByItsURL`.

@@ -95,6 +95,8 @@ func (w *watcher) loadCursor(directory, webhookURL string) error {
 			if err != nil {
 				return err
 			}
+		} else if _, err := os.Stat(formatPath(webhookURL)); !errors.Is(err, fs.ErrNotExist) { // Another receiver has taken the shared name.
+			w.cursorPath = formatPath(webhookURL)
 		}
 	}
 	stored, err := readCursorFile(w.cursorPath)

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"log"
 	"net/http"
@@ -42,6 +43,22 @@ func TestWatchKeepsTheCursorThatTheFourthReleaseNamedByItsURL(t *testing.T) {
 		w := &watcher{prefix: "demo/"}
 		if d.expectNoError(w.loadCursor(d.path, webhookURL)); w.cursor.Size != 8 {
 			t.Errorf("the cursor for %s has size %d; expected 8", webhookURL, w.cursor.Size)
+		}
+	}
+}
+
+func TestWatchKeepsTheCursorsOfTwoReceiversOfTheFourthRelease(t *testing.T) {
+	d := newTestDirectory(t)
+	sizes := map[string]uint64{"http://127.0.0.1/a": 8, "http://127.0.0.1/b": 3}
+	for hookURL, size := range sizes {
+		d.saveFile("watch-"+protocol.HashBytes([]byte("demo/\x00" + hookURL)).String()[:16]+".json", fmt.Sprintf(`{"format_version": 1, "cursor": {"size": %d}}`, size))
+	}
+	for range 2 {
+		for hookURL, size := range sizes {
+			w := &watcher{prefix: "demo/"}
+			if d.expectNoError(w.loadCursor(d.path, hookURL)); w.cursor.Size != size {
+				t.Errorf("the cursor for %s has size %d; expected %d", hookURL, w.cursor.Size, size)
+			}
 		}
 	}
 }
