@@ -7,6 +7,7 @@ import (
 
 	"github.com/tallyrod/tallyrod/internal/contract"
 	"github.com/tallyrod/tallyrod/internal/simulation/protocoltest"
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -80,6 +81,13 @@ func TestUndecidableWritesStopTheMigration(t *testing.T) {
 		}
 		loadSuccessor(t, state)
 	}
+}
+
+// The third member has cosigned the first branch too, and reports the second.
+func TestMigrationKeepsAConfirmedPutOfATwoAgainstTwoSplit(t *testing.T) {
+	saved := newSavedLog()
+	confirmed, other := forkWithWrite(saved, "alice", "alice/key", []byte("confirmed")), forkWithWrite(saved, "alice", "alice/key", []byte("other"))
+	testutil.ExpectFailure(t, new(migration).resolveConflicts(replayLastHeads(t, saved, saved, confirmed, confirmed, other, other)))
 }
 
 func TestForgedWriteIsNoConflict(t *testing.T) {
