@@ -12,6 +12,12 @@
 
 An independent, model-run test of this fix showed that it failed behind the documented proxy, where an aggregator cannot identify a server and refuses whole groups. The server then takes the hashes from proofs (`TestHashGroupComesFromProofsIfItsRouteIsRefused`).
 
-**Remaining.** An object with wrong content is refused but not replaced; deleting it starts the repair. If the aggregators have lost the group too, the client's error names a migration, but `status` does not.
-
 **Test.** `TestLongOldViewsWorkAfterTheirHashesAreArchived` deletes the object before a server copies the history.
+
+## If the aggregators have lost the group too
+
+This was listed as beyond repair, until a model-run reading showed that the servers' bucket usually has the group's entries. The server now hashes their 64 archives as a third source, and checks the result against the same root.
+The test deletes the hashes from every bucket and one archive. `status` then names the loss, and restoring either the hashes or that archive ends it.
+
+If an archive is gone as well, no fix is possible. A view inside the group is a prefix of the current log only if the hashes to its right lead to the group's root, and recovering them from that root would take a preimage of SHA-256.
+A client could drop its view instead, but a provider that has forked that client would claim the same loss. Every aggregator has then lost data, which is beyond the f that A4 allows. The remedy is a migration, which `status` names.

@@ -75,12 +75,15 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	resume()
 	c.expectItem(phone, "demo/key", 2, "value")
 
-	c.checkStatusOfLostHashes(storage, receipt.Index)
+	c.checkStatusOfLostHashes(storage, receipt.Index, "/hashes/")
+	c.checkStatusOfLostHashes(storage, receipt.Index, firstArchiveName)
 
 	// A wiped server copies the archived hashes from its peers, and a wiped aggregator from its sources.
-	// The servers' bucket has lost them, so those peers first fetch them from an aggregator.
+	// The servers' bucket has lost them and an archive of their entries, so those peers first fetch them from an aggregator.
 	lostNames := slices.DeleteFunc(storage.ListObjects("/hashes/"), func(name string) bool { return strings.Contains(name, string(deployment.RoleAggregator)) })
-	c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, lostNames[0], minio.RemoveObjectOptions{}))
+	for _, name := range append(storage.ListObjects(firstArchiveName), lostNames[0]) {
+		c.expectNoError(storage.Client.RemoveObject(t.Context(), storage.Config.Bucket, name, minio.RemoveObjectOptions{}))
+	}
 	c.wipeNode(servers[0], "copied the history of the log")
 	if names := storage.ListObjects(lostNames[0]); !slices.Contains(names, lostNames[0]) {
 		t.Errorf("the object %s was not uploaded again", lostNames[0])
@@ -100,10 +103,13 @@ func TestLongOldViewsWorkAfterTheirHashesAreArchived(t *testing.T) {
 	c.expectNoError(c.cluster.CheckExits())
 }
 
-// checkStatusOfLostHashes deletes the hashes from every bucket, and then restores them. A proof of the entry at index needs them.
-func (c *ownerCluster) checkStatusOfLostHashes(storage *s3test.Server, index uint64) {
+const firstArchiveName = "/entries/00000000000000000000"
+
+// checkStatusOfLostHashes deletes the hashes from every bucket, and one archive of their entries. A proof of the entry at index needs them.
+// The problem must end once the objects whose names contain sufficientName are restored. The others follow.
+func (c *ownerCluster) checkStatusOfLostHashes(storage *s3test.Server, index uint64, sufficientName string) {
 	contents := map[string][]byte{}
-	for _, name := range storage.ListObjects("/hashes/") {
+	for _, name := range slices.Concat(storage.ListObjects(firstArchiveName), storage.ListObjects("/hashes/")) {
 		object, err := storage.Client.GetObject(c.Context(), storage.Config.Bucket, name, minio.GetObjectOptions{})
 		c.expectNoError(err)
 		contents[name], err = io.ReadAll(object)
@@ -124,10 +130,16 @@ func (c *ownerCluster) checkStatusOfLostHashes(storage *s3test.Server, index uin
 			return len(output) > 0 && strings.Contains(string(output), "hashes_lost") == isLost
 		})
 	}
-	waitForStatus(true)
-	for name, content := range contents {
-		_, err := storage.Client.PutObject(c.Context(), storage.Config.Bucket, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
-		c.expectNoError(err)
+	restoreObjects := func(isSufficient bool) {
+		for name, content := range contents {
+			if strings.Contains(name, sufficientName) == isSufficient {
+				_, err := storage.Client.PutObject(c.Context(), storage.Config.Bucket, name, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+				c.expectNoError(err)
+			}
+		}
 	}
+	waitForStatus(true)
+	restoreObjects(true)
 	waitForStatus(false)
+	restoreObjects(false)
 }

@@ -62,11 +62,24 @@ func (r *replica) fetchHashGroup(group uint64) ([]byte, error) {
 			return content, nil
 		}
 	}
+	content, archiveErr := r.recomputeHashGroup(group, root)
+	if archiveErr == nil {
+		r.node.Logger.Warn("recomputed lost log hashes from the archived entries", "first_index", group*api.HashGroupEntries)
+		return content, nil
+	}
 	r.lostHashes.groups.Store(group, true)
-	return nil, fmt.Errorf("no aggregator has provided hash group %d; if none has it, have the owner run `tallyrod migrate`: %w", group, err)
+	return nil, fmt.Errorf("no aggregator has provided hash group %d; if none has it, have the owner run `tallyrod migrate`: %w, and %w", group, err, archiveErr)
 }
 
-func (r *replica) requestHashGroup(member protocol.Endpoint, head protocol.TreeHead, root protocol.Hash) (content []byte, err error) {
+func (r *replica) recomputeHashGroup(group uint64, root protocol.Hash) ([]byte, error) {
+	leaves, err := r.bucket.RecomputeHashGroup(r.ctx, group)
+	if err != nil {
+		return nil, err
+	}
+	return encodeHashGroup(leaves, root, "the archived entries")
+}
+
+func (r *replica) requestHashGroup(member protocol.Endpoint, head protocol.TreeHead, root protocol.Hash) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(r.ctx, hashGroupTimeout)
 	defer cancel()
 	leaves, err := follow.Source(func(route string, request, response wire.Message) error {
@@ -75,13 +88,18 @@ func (r *replica) requestHashGroup(member protocol.Endpoint, head protocol.TreeH
 	if err != nil {
 		return nil, err
 	}
+	return encodeHashGroup(leaves, root, member.URL)
+}
+
+// encodeHashGroup concatenates leaves if they are a whole group with root.
+func encodeHashGroup(leaves []protocol.Hash, root protocol.Hash, sourceName string) (content []byte, err error) {
 	var subtree protocol.Frontier
 	for _, leaf := range leaves {
 		subtree.Append(leaf)
 		content = append(content, leaf[:]...)
 	}
 	if subtree.Size != api.HashGroupEntries || subtree.Head().Root != root {
-		return nil, fmt.Errorf("the %d hashes from %s do not have the root of the group that ends at index %d", subtree.Size, member.URL, head.Size)
+		return nil, fmt.Errorf("the %d hashes from %s do not have the group's root %s", subtree.Size, sourceName, root)
 	}
 	return content, nil
 }

@@ -42,13 +42,30 @@ func (s *Store) EncodeArchive(first uint64) ([]byte, error) {
 	return wire.Encode(&archive), err
 }
 
-// DecodeArchive checks untrusted content against the log's leaf hashes, and its inline values against their entries.
-func (s *Store) DecodeArchive(first uint64, content []byte) (archive Archive, err error) {
+// HashArchivedEntries returns the unverified leaf hashes of the archive that starts at index first.
+func HashArchivedEntries(first uint64, content []byte) (leaves []protocol.Hash, err error) {
+	archive, err := decodeUnverifiedArchive(first, content)
+	for _, entry := range archive.entries {
+		leaves = append(leaves, protocol.HashLeaf(entry.encoded))
+	}
+	return leaves, err
+}
+
+func decodeUnverifiedArchive(first uint64, content []byte) (archive Archive, err error) {
 	if err := wire.Decode(content, &archive); err != nil {
 		return Archive{}, err
 	}
 	if archive.first != first || len(archive.entries) != ArchiveEntries {
 		return Archive{}, fmt.Errorf("archive has %d entries from index %d; expected %d from %d", len(archive.entries), archive.first, ArchiveEntries, first)
+	}
+	return archive, nil
+}
+
+// DecodeArchive checks untrusted content against the log's leaf hashes, and its inline values against their entries.
+func (s *Store) DecodeArchive(first uint64, content []byte) (Archive, error) {
+	archive, err := decodeUnverifiedArchive(first, content)
+	if err != nil {
+		return Archive{}, err
 	}
 	for offset := range archive.entries {
 		if err := s.checkCopiedEntry(first+uint64(offset), &archive.entries[offset]); err != nil {

@@ -11,10 +11,12 @@ import (
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
+func formatArchiveName(first uint64) string { return fmt.Sprintf("entries/%020d", first) }
+
 // makeArchiveObject returns the object with the entry at index. Its check sets *decoded.
 func makeArchiveObject(ctx context.Context, store *directory.Store, index uint64, decoded *directory.Archive) object {
 	first := index - index%directory.ArchiveEntries
-	return object{name: fmt.Sprintf("entries/%020d", first), maxBytes: directory.MaxArchiveBytes, check: func(content []byte) error {
+	return object{name: formatArchiveName(first), maxBytes: directory.MaxArchiveBytes, check: func(content []byte) error {
 		return store.RetryWithHashes(ctx, func() (err error) {
 			*decoded, err = store.DecodeArchive(first, content)
 			return err
@@ -44,6 +46,21 @@ func (b *Bucket) ArchiveEntries(ctx context.Context, store *directory.Store, end
 		}
 	}
 	return prunableIndex, nil
+}
+
+// RecomputeHashGroup returns the unverified leaf hashes of a group from the archives of its entries.
+func (b *Bucket) RecomputeHashGroup(ctx context.Context, group uint64) (leaves []protocol.Hash, err error) {
+	for first := group * directory.HashGroupEntries; len(leaves) < directory.HashGroupEntries; first += directory.ArchiveEntries {
+		target := object{name: formatArchiveName(first), maxBytes: directory.MaxArchiveBytes, check: func(content []byte) error {
+			archived, err := directory.HashArchivedEntries(first, content)
+			leaves = append(leaves, archived...)
+			return err
+		}}
+		if _, err := b.download(ctx, target); err != nil {
+			return nil, b.reportReadFailure(protocol.CodeUnavailable, target, err)
+		}
+	}
+	return leaves, nil
 }
 
 // AnswerEntries answers a request for pruned entries. It returns CodePruned if
