@@ -16,3 +16,10 @@ Deleting keys frees nothing on a full node, because it replays no deletion, and 
 Verdicts wait for as long as over f nodes are full. They cannot tell a provider that filled them from a publisher, and `overdue` reports [made honest providers `unverified`](bug-aggregator-disk-fills.md). They confirm nothing new meanwhile.
 
 **Tests.** `TestMigrationFreesAFullDisk`, `TestFullDiskKeepsEarlierValuesWithoutTheSuccessorsState`, `TestFullDiskIsFreedWithoutTheInitialStateFile`. All simulate the free space. `TestFullDisksDoNotDeferACheatedEpoch` is the expected failure for the waiting verdicts.
+
+## A full node that takes deletions
+
+A trial let a full node replay pages without a put. `TestFullDiskTakesADeletion` then passed, and failed again with one put of one byte ahead of the deletion. It was not kept, because it would only have satisfied the test.
+
+No such rule can help against a dishonest provider. A member cosigns only a prefix of the log, with its values, and the provider chooses the order: for any limit, it puts more than that ahead of the deletion. It can also stop all calls without filling any disk, by not answering.
+That argument does not cover the successor's initial state. The old log's values must stay until it is verified, so it needs room for a second copy unless the two logs share files, which was not tried. Added space or new aggregators provide that room.
