@@ -59,6 +59,12 @@ A call with its own `signal` has no known deadline, so the outbox could not shed
 A call with a longer timeout can be shed by that estimate. Its error then says that it was not written. No rule avoids that: until its signal aborts, such a call looks like one with the short timeout, and admitting those is what stops the key. The call cannot wait beside the queue either, because the writes of a key keep their order.
 Only calls that time out with a write count. One that ends unsigned leaves nothing for its successor to send, so three calls with short timeouts behind a slow write no longer shed the later ones.
 
+| Write, mean gap between calls and timeout, for 40 s in the model | Calls that succeed, with every timeout counted | With only those of signed calls (chosen) | Without an estimate |
+| --- | --- | --- | --- |
+| 200 ms, 100 ms, 3 s | 138 of 382 | 138 of 382 | 17 of 378 |
+| 500 ms, 100 ms, 5 s | 50 of 386 | 50 of 386 | 10 of 383 |
+| 1 s, 200 ms, 10 s | 29 of 195 | 29 of 195 | 11 of 197 |
+
 ## What the model found
 
 | Failure | Cause |
