@@ -192,30 +192,60 @@ func isMissingEntry(err error) bool {
 	return protocol.HasCode(err, protocol.CodePruned) || protocol.HasCode(err, protocol.CodeNotFound)
 }
 
-// fetchHolder returns the entry of key and version with its verified proof under checkpoint.
+// fetchHolder returns the entry of key and version with its verified proof under checkpoint. A missing entry has no proof,
+// so its error meets isMissingEntry only if 2f+1 aggregators claim that. Those include an honest one that has confirmed checkpoint.
 func fetchHolder(ctx context.Context, log *auditedLog, checkpoint protocol.Checkpoint, key string, version uint64) (*protocol.Observation, error) {
 	ctx, cancel := context.WithTimeout(ctx, DefaultTimeout)
 	defer cancel()
-	request := wire.Encode(&protocol.HolderRequest{Key: key, Version: version})
-	return routing.Call[*protocol.Observation]{
+	var nodesWithoutEntry sync.Map
+	nodes := log.nodeSet.Load()
+	holder, err := routing.Call[*protocol.Observation]{
 		Nodes: log.listHolders(rand.Uint32()), RoundTrip: &log.network.roundTrip, HedgesToAll: true, // If one node lacks the entry, the others probably do.
 		Attempt: func(ctx context.Context, node *routing.Node) (*protocol.Observation, error) {
-			var held protocol.IndexedEntry
-			if err := node.CallWire(ctx, protocol.RouteHolder, request, &held); err != nil {
-				return nil, err
+			holder, err := fetchHolderFrom(ctx, node, checkpoint, key, version)
+			if isMissingEntry(err) {
+				nodesWithoutEntry.Store(node, true)
 			}
-			if write := held.Entry.Write; write == nil || write.Key != key || !write.HoldsVersion(version) {
-				return nil, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
-			}
-			var response protocol.ProofResponse
-			proofRequest := protocol.ProofRequest{Size: checkpoint.Size, Positions: []uint64{held.Index, held.Index + 1}}
-			if err := node.CallWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
-				return nil, err
-			}
-			holder := &protocol.Observation{Checkpoint: checkpoint, Index: held.Index, Entry: held.Entry, Proof: response.Proof, Key: key}
-			return holder, response.Proof.VerifyInclusion(checkpoint.TreeHead, held.Index, held.Entry.LeafHash())
+			return holder, err
 		},
 	}.GetFirst(ctx)
+	if isMissingEntry(err) && !nodes.includesQuorum(&nodesWithoutEntry) {
+		err = fmt.Errorf("%w: the aggregators that may retain the entry have not answered; another node says: %s", ErrUnavailable, err.Error())
+	}
+	return holder, err
+}
+
+// includesQuorum reports whether the keys of nodes include 2f+1 members of group 0 of any configuration.
+func (r *nodeSet) includesQuorum(nodes *sync.Map) bool {
+	for index, groups := range r.groups {
+		count := 0
+		for _, member := range groups[0] {
+			if _, found := nodes.Load(member); found {
+				count++
+			}
+		}
+		if count >= r.configurations[index].AggregatorGroups[0].Quorum() {
+			return true
+		}
+	}
+	return false
+}
+
+func fetchHolderFrom(ctx context.Context, node *routing.Node, checkpoint protocol.Checkpoint, key string, version uint64) (*protocol.Observation, error) {
+	var held protocol.IndexedEntry
+	if err := node.CallWire(ctx, protocol.RouteHolder, wire.Encode(&protocol.HolderRequest{Key: key, Version: version}), &held); err != nil {
+		return nil, err
+	}
+	if write := held.Entry.Write; write == nil || write.Key != key || !write.HoldsVersion(version) {
+		return nil, fmt.Errorf("entry %d does not hold key %q version %d", held.Index, key, version)
+	}
+	var response protocol.ProofResponse
+	proofRequest := protocol.ProofRequest{Size: checkpoint.Size, Positions: []uint64{held.Index, held.Index + 1}}
+	if err := node.CallWire(ctx, protocol.RouteProof, wire.Encode(&proofRequest), &response); err != nil {
+		return nil, err
+	}
+	holder := &protocol.Observation{Checkpoint: checkpoint, Index: held.Index, Entry: held.Entry, Proof: response.Proof, Key: key}
+	return holder, response.Proof.VerifyInclusion(checkpoint.TreeHead, held.Index, held.Entry.LeafHash())
 }
 
 // confirmReceipt returns nil if a confirmed log has write.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -52,5 +53,31 @@ func TestInspectionSearchesItsKeysConcurrently(t *testing.T) {
 	}, slices.Concat(f.servers, f.aggregators)...)
 	for _, result := range c.WriteBatch(f.ctx, mutations) {
 		expectError(t, result.Err, nil)
+	}
+}
+
+// Another client has written versions 2 and 3, so only the holder of version 2 tells the outcome of a put with that version.
+func TestEntryIsMissingOnlyIfAQuorumOfAggregatorsLacksIt(t *testing.T) {
+	t.Parallel()
+	for claimCount, expected := range []client.WriteState{client.WritePending, client.WritePending, client.WritePending, client.WriteSuperseded} {
+		t.Run(fmt.Sprint("claimCount=", claimCount), func(t *testing.T) {
+			f := newFixture(t)
+			c := f.newClient(client.Options{ManualResend: true})
+			f.put(c, "alice/key", "first")
+			f.appendWrite("alice", "alice/key", "second")
+			f.appendWrite("alice", "alice/key", "third")
+			f.intercept(func(ctx context.Context, route string, answer func() ([]byte, error)) ([]byte, error) {
+				if route == protocol.RouteWrite {
+					return failWith(protocol.CodeTooLarge)(ctx, route, answer)
+				}
+				return onRoute(protocol.RouteHolder, failWith(protocol.CodePruned))(ctx, route, answer)
+			}, slices.Concat(f.servers, f.aggregators[:claimCount])...)
+			// Another refusal ends the query at once, whereas silence would end it after 2 s.
+			f.intercept(onRoute(protocol.RouteHolder, failWith(protocol.CodeForbidden)), f.aggregators[max(2, claimCount):]...)
+			f.intercept(onRoute(protocol.RouteHolder, failWith(protocol.CodeInvalid)), f.aggregators[claimCount:max(2, claimCount)]...)
+			write, err := c.Put(f.ctx, "alice/key", []byte("last"))
+			expectError(t, err, client.ErrUnknownOutcome)
+			expectEqual(t, "state", write.State, expected)
+		})
 	}
 }

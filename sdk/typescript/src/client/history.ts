@@ -1,7 +1,9 @@
 import type { Scope } from "../concurrency/scope.js";
-import { concatBytes, hexToBytes } from "../protocol/bytes.js";
+import { hasCode } from "../errors.js";
+import { concatBytes, type Hex, hexToBytes } from "../protocol/bytes.js";
 import { check, isFulfilled } from "../protocol/check.js";
 import { decode, encode, struct, uint } from "../protocol/codec.js";
+import { type Endpoint, getQuorum, type LogConfiguration } from "../protocol/configuration.js";
 import { ProvenRanges, type TreeHead } from "../protocol/merkle.js";
 import { ProofRequest, ProofResponse } from "../protocol/record.js";
 import { describeVersion, Entry, hashEntry, holdsVersion, Key } from "../protocol/write.js";
@@ -22,7 +24,10 @@ const PREVIOUS_LOG_TIMEOUT_MS = 2500;
 export class History {
   constructor(private readonly network: Network) {}
 
-  /** Returns the write of `key` and `version` under `head`, or undefined if the nodes no longer have its entry. */
+  /**
+   * Returns the write of `key` and `version` under `head`. A missing entry has no proof, so it returns
+   * undefined only if 2f + 1 aggregators claim that. Those include an honest one that has confirmed `head`.
+   */
   fetchHolder(scope: Scope, head: TreeHead, key: string, version: number): Promise<Holder | undefined> {
     const { network } = this;
     const log = network.log.id;
@@ -30,16 +35,31 @@ export class History {
       const { index, entry } = decode(HolderResponse, response);
       const receipt = { log, head, index, leafHash: hashEntry(entry) };
       check(
-        entry.write?.key === key && holdsVersion(entry.write, version) && (await this.hasEntry(scope, head, receipt)),
+        entry.write?.key === key && holdsVersion(entry.write, version) && (await this.hasEntry(scope, head, receipt).catch(() => false)),
         `entry ${index} does not hold ${describeVersion({ key, version })}`,
       );
       return { write: entry.write, receipt };
     };
     const endpoints = [...network.listAggregators(log), ...network.provider.servers];
+    const keysWithoutEntry = new Set<Hex>();
+    const isMissing = (error: unknown) => MISSING_ENTRY_STATUSES.includes(getHttpStatus(error));
+    const isFinal = (error: unknown, { publicKey }: Endpoint) => {
+      if (isMissing(error)) keysWithoutEntry.add(publicKey);
+      return hasCode(error, "refused");
+    };
+    const hasQuorum = ({ aggregatorGroups: [group = []] }: LogConfiguration) =>
+      group.filter(({ publicKey }) => keysWithoutEntry.has(publicKey)).length >= getQuorum(group);
     return network.nodes
-      .callAny(scope, { endpoints, hedgesToAll: true, route: "/v1/holder", request: encode(HolderRequest, { key, version }), parse })
+      .callAny(scope, {
+        endpoints,
+        hedgesToAll: true,
+        route: "/v1/holder",
+        request: encode(HolderRequest, { key, version }),
+        parse,
+        isFinal,
+      })
       .catch((error: unknown) => {
-        if (!MISSING_ENTRY_STATUSES.includes(getHttpStatus(error))) throw error;
+        if (!isMissing(error) || !network.listConfigurations(log).some(hasQuorum)) throw error;
         return undefined;
       });
   }
