@@ -80,3 +80,29 @@ func TestBackupFailsNoWriteThatMovedUpBehindAReceipt(t *testing.T) {
 	h.restart()
 	h.expectEqual("state", h.cancel(moved).State, outbox.Receipted)
 }
+
+// The successor makes the receipted write pending again, with the version to which the next one has moved down.
+func TestBackupFailsNoWriteThatMovedUpBehindALostReceipt(t *testing.T) {
+	h := newHarness(t)
+	h.isBlocked = true
+	withdrawn := h.put("key", "a").Write.OperationID
+	h.put("key", "b")
+	moved := h.put("key", "c").Write.OperationID
+	h.withdraw(withdrawn)
+	h.replayReceived()
+	h.isBlocked, h.policyErr = false, errTimeout
+	h.performRequest(outbox.Background, h.poll(outbox.Background).Request)
+	h.policyErr = nil
+	h.migrateKey(1)
+	h.prunedVersions["key"] = 0
+	h.commit()
+	h.expectEqual("states", h.listStates(), "[pending pending pending]")
+	records, values := maps.Clone(h.records), maps.Clone(h.values)
+	h.resendFor(time.Minute)
+	h.writeAsOtherClient("key", "other")
+	h.expectEqual("values", h.listValues("key"), "[a b c other]")
+	h.records, h.values = records, values
+	h.restart()
+	h.performRequest(outbox.Background, h.poll(outbox.Background).Request)
+	h.expectEqual("state", h.cancel(moved).State, outbox.Receipted)
+}

@@ -81,6 +81,10 @@ func (o *Outbox) assumeCopiedStore(queue *keyQueue, loaded *write, receiptedVers
 		if knownVersion := min(loaded.KnownVersion, cmp.Or(queue.getFirstPending(), loaded).KnownVersion); loaded.State == Pending && receiptedVersion > knownVersion {
 			versions.Last += receiptedVersion - knownVersion
 		}
+		// Once a successor has made that stopped write pending again, only the overlap of the versions shows the move.
+		if previous := queue.getLastPending(); previous != nil && loaded.State == Pending {
+			versions.Last = max(versions.Last, min(previous.CopyVersions.Last+1, wire.MaxUint))
+		}
 		if loaded.MayBeRetried = loaded.MayBeRetried || (loaded.State == Pending && !loaded.IsDetached); loaded.MayBeRetried ||
 			(loaded.State == Pending && o.HasFormat2() && slices.ContainsFunc(queue.pending, func(earlier *write) bool { return earlier.MayBeRetried })) {
 			versions.Last = wire.MaxUint

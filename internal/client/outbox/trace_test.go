@@ -166,6 +166,7 @@ var tracedTests = []func(*testing.T){
 	TestCopyOfAReleasedDeletionSkipsNoVersion,
 	TestReleasedDeletionFollowsItsPutIfThatAppliesBeforeTheCopy,
 	TestReleasedDeletionGetsNoCopyForASuccessor,
+	TestBackupFailsNoWriteThatMovedUpBehindALostReceipt,
 	TestConfirmedWriteKeepsItsReceiptInASuccessor,
 	TestWriteThatAnEarlierLogSavedIsSaved,
 	TestSearchForARetriedWriteCoversEveryRetainedVersion,

@@ -12,7 +12,7 @@ import { expectFailure } from "./expected-failure.js";
 import { vectors } from "./vectors.js";
 
 // The target is 40,000 bytes, which excludes a library's SHA-2 (journal/typescript-bundle.md).
-const MAX_GZIPPED_BYTES = 79_800;
+const MAX_GZIPPED_BYTES = 79_950;
 const packageDirectory = fileURLToPath(new URL("..", import.meta.url));
 
 const CONSUMER_SOURCE = `

@@ -66,6 +66,9 @@ function assumeCopiedStore(outbox: Outbox, queue: KeyQueue, loaded: OwnWrite, re
     const followsRetried =
       loaded.state === "pending" && hasFormat2(outbox.logBinding) && queue.pendingWrites.some((earlier) => earlier.mayBeRetried);
     last = loaded.mayBeRetried || followsRetried ? Number.MAX_SAFE_INTEGER : last + queue.stoppedWrites.length;
+    // Once a successor has made that stopped write pending again, only the overlap of the versions shows the move.
+    if (loaded.state === "pending")
+      last = Math.max(last, Math.min((queue.pendingWrites.at(-1)?.copyVersions?.[1] ?? 0) + 1, Number.MAX_SAFE_INTEGER));
   }
   // The original may have forced a deletion since, over the holder of its version. searchCopyVersions follows that holder's chain.
   if (needsForcing(outbox, loaded) && loaded.isUnconditional && hasFormat2(loaded.write.binding))
