@@ -893,6 +893,25 @@ func TestEveryDeletionOfABatchIsForcedAndARevocationNeedsNoSlot(t *testing.T) {
 	}
 }
 
+// The nodes' retention is shorter than VersionLifetime, so the deletion is sent for a version whose entry is already pruned.
+func TestDeletionWithACachedVersionAppliesAfterAShortRetention(t *testing.T) {
+	h := newForcingHarness(t)
+	h.writeAsOtherClient("key", "second")
+	h.writeAsOtherClient("key", "third")
+	h.now, h.prunedVersions["key"] = h.now+time.Minute, 3
+	h.refusingReplicas = map[string]protocol.ErrorCode{"a": protocol.CodePruned, "b": protocol.CodePruned, "c": protocol.CodePruned}
+	result := h.put("key", "deleted")
+	if result.State != outbox.Superseded {
+		h.refusingReplicas = nil
+		h.resendFor(time.Minute)
+	}
+	var err error
+	if values := h.listValues("key"); values[len(values)-1] != "deleted" {
+		err = fmt.Errorf("the deletion is %s, and the values are %v", result.State, values)
+	}
+	testutil.ExpectFailure(t, err)
+}
+
 // startReleasedDeletion starts a deletion that expects the last of putCount pending puts, of which the first is withdrawn for lack of space.
 func (h *forcingHarness) startReleasedDeletion(putCount uint64) (outbox.CallID, protocol.OperationID) {
 	h.isBlocked = true

@@ -569,6 +569,27 @@ test("a contended deletion under background asks for confirmations after its fir
     assert.deepEqual(policies, ["background", "require", "wait"]);
   }));
 
+for (const timeoutMs of [2500, 5000]) {
+  const isExpectedFailure = timeoutMs < 3000;
+  test(`${isExpectedFailure ? "expected failure: " : ""}a deletion with an old version and a signal of ${timeoutMs} ms is forced`, (context) =>
+    runInVirtualTime(context, async () => {
+      const { model, provider, tab, key } = openHealthyModel();
+      Object.assign(provider, { hasFormat2: true, hasMembers: true });
+      const applyMutation = (scope: Scope, value?: Uint8Array) =>
+        tab.publisher.applyMutation({ scope, policy: "require", isWrite: true }, { key, value });
+      await applyMutation(tab.scope, Uint8Array.of(1));
+      for (let count = 0; count < 2; count++) provider.writeAsOtherClient(key, "01".repeat(32));
+      provider.outageEndsAt = Date.now() + 60_000;
+      const controller = new AbortController();
+      void sleep(timeoutMs).then(() => controller.abort(new DOMException("", "TimeoutError")));
+      await assert.rejects(tab.scope.run(applyMutation, { signal: controller.signal }), { code: "unknown_outcome" });
+      await sleep(15_000);
+      model.closeTabs();
+      const checkRecord = () => assert.ok(provider.listRecords(key).at(-1)?.tombstone, "the record stays");
+      await (isExpectedFailure ? expectFailure(checkRecord) : checkRecord());
+    }));
+}
+
 // The other tab cannot know that a caller waits, so it must not let the deletion replace a write that may have followed the call.
 test("expected failure: a forced deletion that another tab sees lose its version still succeeds", (context) =>
   runInVirtualTime(context, async () => {
