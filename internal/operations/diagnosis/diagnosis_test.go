@@ -50,6 +50,9 @@ func editValidators(validatorCount int, edit func(*ValidatorStatus)) func(*Obser
 func TestDiagnosisNamesTheCause(t *testing.T) {
 	const onTime, late = 40, 196
 	refuseWrites := func(status *ValidatorStatus) { status.RefusesWrites = true }
+	resetClock := func(status *ValidatorStatus) {
+		status.Slot, status.Tip.Slot, status.RulesVersion = 40, 40, clockSlotRulesVersion
+	}
 	for name, test := range map[string]struct {
 		tipHeight             uint64
 		change                func(*Observation)
@@ -69,7 +72,9 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			o.Audit.TipHeight += 2
 		}, "The ledger has stalled", "the validators"},
 		"validators that only the observer cannot reach": {onTime, func(o *Observation) { stopNodes(o.Validators[:3]) }, "A validator is down", "still taking attestations"},
-		"no blocks": {onTime, editValidators(7, func(status *ValidatorStatus) { status.Slot = 156 }), "The ledger has stalled: no verdict for 60 s", "the validators"},
+		"three clocks before the start":                  {onTime, editValidators(3, resetClock), "The ledger has stalled", "the validators"},
+		"two clocks before the start":                    {onTime, editValidators(2, resetClock), "The ledger is ahead of a validator's clock", "still taking attestations"},
+		"no blocks":                                      {onTime, editValidators(7, func(status *ValidatorStatus) { status.Slot = 156 }), "The ledger has stalled: no verdict for 60 s", "the validators"},
 		"two aggregators down": {
 			late, func(o *Observation) { stopNodes(o.AggregatorGroups[0][:2]) }, "Too few aggregators run: no verdict for 60 s", "60 s for bundles",
 		},

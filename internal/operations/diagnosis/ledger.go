@@ -13,6 +13,14 @@ const maxClockLagSlots = 4
 // maxObservationSkewBlocks is the lead of the tip beyond the confirmation depth that two reads at different times can explain.
 const maxObservationSkewBlocks = 1
 
+// clockSlotRulesVersion is one that only validators which report ClockSlot execute.
+const clockSlotRulesVersion = 3
+
+// isClockBeforeStart reports whether the clock of a validator on a running ledger precedes the genesis file's start time.
+func isClockBeforeStart(status *ValidatorStatus) bool {
+	return status.ClockSlot == 0 && status.Slot > maxClockLagSlots && status.RulesVersion >= clockSlotRulesVersion
+}
+
 func isValidatorReady(status *ValidatorStatus) bool { return !status.Recovering }
 
 // getMedian returns the median over the ready validators, so that a faulty or lagging one decides nothing.
@@ -41,11 +49,15 @@ func (d *Diagnosis) checkLedger(o *Observation) {
 		d.Validators = fmt.Sprintf("%d of %d validators take writes", len(writable), len(o.Validators))
 	}
 	depth, witnessCount := o.Genesis.Ledger.ConfirmationDepth, o.Genesis.GetValidatorWitnessCount()
+	// The slots of those validators stand still, so they find their own tips recent, and o.Audit may have one of them.
+	stoppedClocks, _ := splitReports(o.Validators, isClockBeforeStart)
 	switch {
 	case o.Audit == nil || len(ready) < witnessCount:
 		d.addProblemf(ledgerUnreachable, "%s; reading the ledger needs %d that agree", d.Validators, witnessCount)
 	case len(writable) < witnessCount:
 		d.addProblemf(ledgerRefusesWrites, "%s", d.Validators)
+	case len(o.Validators)-len(stoppedClocks) < o.Genesis.GetValidatorQuorum():
+		d.addProblemf(ledgerStalled, "the clocks of %d of %d validators are before the start of the ledger", len(stoppedClocks), len(o.Validators))
 	case len(ready) < o.Genesis.GetValidatorQuorum() && o.Audit.TipHeight > o.Audit.FinalHeight+depth+maxObservationSkewBlocks:
 		d.addProblemf(ledgerStalled, "%s; finality needs %d", d.Validators, o.Genesis.GetValidatorQuorum())
 	case o.getTipAgeSlots() > 2*depth:
@@ -77,14 +89,16 @@ func (d *Diagnosis) checkValidatorVersionsAndClocks(o *Observation) {
 		if len(reporters) >= o.Genesis.GetValidatorWitnessCount() {
 			outdatedURLs = append(outdatedURLs, report.URL)
 		}
-		if status := report.Status; status != nil && status.ClockSlot > 0 && status.Slot > status.ClockSlot+maxClockLagSlots {
+		if status := report.Status; status != nil && (status.ClockSlot > 0 || isClockBeforeStart(status)) && status.Slot > status.ClockSlot+maxClockLagSlots {
 			behindURLs, maxLagSlots = append(behindURLs, report.URL), max(maxLagSlots, status.Slot-status.ClockSlot)
 		}
 	}
 	if len(outdatedURLs) > 0 {
 		d.addProblemf(validatorOutdated, "the latest contract rules wait for %s", outdatedURLs)
 	}
-	if len(behindURLs) > 0 {
+	if stoppedClocks, _ := splitReports(o.Validators, isClockBeforeStart); len(stoppedClocks) > 0 {
+		d.addProblemf(clockBehind, "on %s; %d of those clocks are before the start of the ledger", behindURLs, len(stoppedClocks))
+	} else if len(behindURLs) > 0 {
 		d.addProblemf(clockBehind, "by up to %d s on %s", o.convertToSeconds(maxLagSlots), behindURLs)
 	}
 }
