@@ -28,3 +28,13 @@ A later independent test had the provider answer the reads and refuse the writes
 The outbox now counts each entry once when the members have acknowledged it or need no copy, and the command's timer follows that count instead of the calls' errors. The script's first run deletes all 8,000 keys in 70 s. `TestDeletionThatIsForcedAfterItsCallIsCountedOnce` shows the count.
 
 A rerun still adds a second deletion for each key that has a pending one. Skipping those was rejected: a deletion whose call has ended removes no later write, so only a new one is sure to apply.
+
+## The provider chose an answer that ended the command
+
+The same test answered with status 403 or 413, or with 200 and a body that is no response. The command exited after 3 s, with 4,854 of 5,000 keys left. It repeated only a list of errors, and any other one canceled every batch.
+
+It now ends only at an error that the provider cannot choose: an unauthorized key, an invalid one or a closed client. So a convicted log's keys are forced too, and a lasting refusal takes 30 s to fail. One run deletes all 5,000 keys with each answer.
+
+Reading that code showed two more ways to stop it. The deletion of an absent key fails for as long as the provider refuses, so 32 such batches kept every slot; repeated batches now have slots of their own. And a deletion with an unconfirmed receipt was repeated as a new one, which the new count would have taken for endless progress; it is now awaited.
+
+Tests: `TestNoAnswerOfTheProviderEndsABulkDeletion`, `TestLongDeleteFileReachesAKeyBehindAbsentOnes`.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,6 +49,8 @@ type bulkDeletion struct {
 	reportProgress func()
 	// tasks runs the batches and the waits for their pending deletions.
 	tasks *errgroup.Group
+	// retrySlots limits the repeated batches. They take no slot of a new batch, because the deletion of an absent key fails for as long as the provider refuses.
+	retrySlots chan struct{}
 
 	mutex    sync.Mutex
 	progress keyProgress
@@ -129,11 +130,13 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 	var groupCtx context.Context
 	d.tasks, groupCtx = errgroup.WithContext(ctx)
 	slots := make(chan struct{}, maxConcurrentDeletionBatches)
+	d.retrySlots = make(chan struct{}, maxConcurrentDeletionBatches)
 	for batch := range slices.Chunk(d.sortKeys(keys), protocol.MaxRequestWrites) {
 		slots <- struct{}{}
 		d.tasks.Go(func() error {
-			defer func() { <-slots }()
-			return d.deleteBatch(groupCtx, c, batch)
+			failedKeys, err := d.tryDeletions(groupCtx, c, batch)
+			<-slots
+			return d.retryDeletions(groupCtx, c, failedKeys, err)
 		})
 	}
 	err := d.tasks.Wait()
@@ -156,28 +159,31 @@ func (d *bulkDeletion) sortKeys(keys []string) []string {
 	return append(first, last...)
 }
 
-// isRetryableDeletionError reports whether err may end by itself, as after a timeout or an overload. After a conflict, the next read decides.
+// isRetryableDeletionError reports whether the provider may have caused err. It can choose any refusal or violation, and none may protect the other keys.
+// After a conflict, the next read decides.
 func isRetryableDeletionError(err error) bool {
-	return (errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrDeletionPending)) &&
-		!errors.Is(err, client.ErrViolation) && !errors.Is(err, client.ErrRejected) && !errors.Is(err, client.ErrUnauthorized)
+	return err != nil && !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrClosed)
 }
 
-// deleteBatch repeats the deletions that fail with a retryable error, until ctx ends.
-func (d *bulkDeletion) deleteBatch(ctx context.Context, c *client.Client, keys []string) error {
-	var firstErr error
-	for ctx.Err() == nil {
-		var err error
-		if keys, err = d.tryDeletions(ctx, c, keys); !isRetryableDeletionError(err) {
-			return err
+// retryDeletions repeats the deletions of keys, which have failed with firstErr, while their error is retryable and until ctx ends.
+func (d *bulkDeletion) retryDeletions(ctx context.Context, c *client.Client, keys []string, firstErr error) error {
+	err := firstErr
+	for isRetryableDeletionError(err) {
+		if wait.Sleep(ctx, deletionRetryInterval) != nil {
+			return firstErr
 		}
-		firstErr = cmp.Or(firstErr, err)
-		_ = wait.Sleep(ctx, deletionRetryInterval) // The loop checks ctx.
+		d.retrySlots <- struct{}{}
+		keys, err = d.tryDeletions(ctx, c, keys)
+		<-d.retrySlots
 	}
-	return cmp.Or(firstErr, ctx.Err())
+	return err
 }
 
 // tryDeletions returns the keys whose deletions have failed, and the error of one of them.
 func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
+	if ctx.Err() != nil {
+		return keys, ctx.Err()
+	}
 	queries := make([]client.Query, len(keys))
 	for index, key := range keys {
 		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
@@ -237,16 +243,18 @@ func (d *bulkDeletion) writeDeletions(ctx context.Context, c *client.Client, del
 // waitForDeletions waits for the receipts of results until ctx ends, and repeats the deletions that fail.
 func (d *bulkDeletion) waitForDeletions(ctx context.Context, c *client.Client, results []client.WriteResult) error {
 	for index := range results {
-		if status, err := c.WaitForWrite(ctx, results[index].WriteStatus, client.WriteReceipted); err == nil {
+		status, err := c.WaitForWrite(ctx, results[index].WriteStatus, client.WriteReceipted)
+		// The outbox also forces a deletion whose receipt is unconfirmed.
+		for status.State == client.WriteReceipted && isRetryableDeletionError(err) && wait.Sleep(ctx, deletionRetryInterval) == nil {
+			status, err = c.WaitForWrite(ctx, status, client.WriteReceipted)
+		}
+		if err == nil {
 			results[index] = client.WriteResult{WriteStatus: status}
 			d.reportProgress()
 		}
 	}
 	failedKeys, err := d.countBatch(results, 0, nil)
-	if err == nil || wait.Sleep(ctx, deletionRetryInterval) != nil {
-		return err
-	}
-	return d.deleteBatch(ctx, c, failedKeys)
+	return d.retryDeletions(ctx, c, failedKeys, err)
 }
 
 // countBatch returns the keys of the failed results, and one of their errors, which is retryable only if all are.

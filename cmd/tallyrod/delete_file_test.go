@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -100,6 +101,40 @@ func TestLongDeleteFileReachesEveryKeyWithoutAReceipt(t *testing.T) {
 			hasLastKey.Store(true)
 		}
 		return !strings.HasSuffix(route, "read")
+	})
+	d.startProcess("delete --file keys.txt --allow-missing --config owner.yaml")
+	testutil.WaitUntil(t, commandTimeout, "a request names the last key", hasLastKey.Load)
+}
+
+func TestNoAnswerOfTheProviderEndsABulkDeletion(t *testing.T) {
+	for _, err := range []error{client.ErrRejected, client.ErrViolation, client.ErrUnavailable, errors.New("Forbidden")} {
+		if !isRetryableDeletionError(err) {
+			t.Errorf("error %q ends the command; expected a retry", err)
+		}
+	}
+	if err := fmt.Errorf("%w: not registered", client.ErrUnauthorized); isRetryableDeletionError(err) {
+		t.Errorf("error %q is retried; expected the end of the command", err)
+	}
+}
+
+// Without a read or a record, the deletion of an absent key fails at every attempt.
+func TestLongDeleteFileReachesAKeyBehindAbsentOnes(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+	d.runWithCode(0, "stolen", "put demo/key")
+	var keys []string
+	for index := range maxConcurrentDeletionBatches * protocol.MaxRequestWrites {
+		keys = append(keys, fmt.Sprintf("demo/absent%05d", index))
+	}
+	d.saveFile("keys.txt", strings.Join(append(keys, "demo/key"), "\n"))
+	var hasLastKey atomic.Bool
+	d.startOwnerProxies(nodes, func(_ string, body []byte) (isRefused bool) {
+		if bytes.Contains(body, []byte("demo/key")) {
+			hasLastKey.Store(true)
+		}
+		return true
 	})
 	d.startProcess("delete --file keys.txt --allow-missing --config owner.yaml")
 	testutil.WaitUntil(t, commandTimeout, "a request names the last key", hasLastKey.Load)
