@@ -134,8 +134,7 @@ func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []
 	for batch := range slices.Chunk(d.sortKeys(keys), protocol.MaxRequestWrites) {
 		slots <- struct{}{}
 		d.tasks.Go(func() error {
-			failedKeys, err := d.tryDeletions(groupCtx, c, batch)
-			<-slots
+			failedKeys, err := d.runBatch(groupCtx, c, batch, slots)
 			return d.retryDeletions(groupCtx, c, failedKeys, err)
 		})
 	}
@@ -173,17 +172,22 @@ func (d *bulkDeletion) retryDeletions(ctx context.Context, c *client.Client, key
 			return firstErr
 		}
 		d.retrySlots <- struct{}{}
-		keys, err = d.tryDeletions(ctx, c, keys)
-		<-d.retrySlots
+		keys, err = d.runBatch(ctx, c, keys, d.retrySlots)
 	}
 	return err
 }
 
-// tryDeletions returns the keys whose deletions have failed, and the error of one of them.
-func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
+// runBatch calls tryDeletions unless ctx has ended, and frees the slot that its caller has taken in slots.
+func (d *bulkDeletion) runBatch(ctx context.Context, c *client.Client, keys []string, slots <-chan struct{}) (remainingKeys []string, err error) {
+	defer func() { <-slots }()
 	if ctx.Err() != nil {
 		return keys, ctx.Err()
 	}
+	return d.tryDeletions(ctx, c, keys)
+}
+
+// tryDeletions returns the keys whose deletions have failed, and the error of one of them.
+func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
 	queries := make([]client.Query, len(keys))
 	for index, key := range keys {
 		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
