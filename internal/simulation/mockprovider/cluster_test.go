@@ -69,11 +69,18 @@ func startCluster(t *testing.T) *cluster { return startClusterWithScheme(t, "htt
 
 // startClusterWithScheme takes the URL scheme of the faulty aggregator.
 func startClusterWithScheme(t *testing.T, faultyScheme string) *cluster {
-	// A cluster needs most of a core. With less, its overdue reports are too old to count, and no epoch becomes unverified.
+	return launchCluster(t, faultyScheme, *isFull)
+}
+
+// startClusterWithDefaultBlocks is for a test that needs an unverified epoch.
+// An overdue report counts only within contract.OverdueHeightTolerance blocks, which the short ones make 240 ms.
+func startClusterWithDefaultBlocks(t *testing.T) *cluster { return launchCluster(t, "http", true) }
+
+func launchCluster(t *testing.T, faultyScheme string, hasDefaultBlocks bool) *cluster {
 	testutil.RequireLongTests(t)
 	t.Parallel()
 	c, directory := &cluster{T: t, genesis: protocoltest.NewGenesis(1)}, t.TempDir()
-	if !*isFull {
+	if !hasDefaultBlocks {
 		c.genesis.Ledger.BlockIntervalMillis = 60
 	}
 	newConfig := func(name string, endpoint *protocol.Endpoint) node.Config {

@@ -107,7 +107,7 @@ func TestCheatWithoutEvidenceIsUnverifiedInTime(t *testing.T) {
 			if name != "none" {
 				skipUnlessFull(t)
 			}
-			c := startCluster(t)
+			c := startClusterWithDefaultBlocks(t)
 			if *isFull {
 				c.waitForHeight(c.genesis.Ledger.EpochBlocks - 10)
 			}
@@ -145,7 +145,7 @@ func TestViewForOneMemberDoesNotSplitTheReports(t *testing.T) {
 }
 
 func TestWriteWithAWithheldValueIsNotSaved(t *testing.T) {
-	c := startCluster(t)
+	c := startClusterWithDefaultBlocks(t)
 	p, value := c.provider, []byte("manifest")
 	p.runLocked(func() {
 		p.buildPage = func(served *branch, request *protocol.EntriesRequest) (*protocol.EntriesResponse, time.Duration) {
