@@ -37,4 +37,4 @@ Seeds 3005282 and 4019832, two of 40,000, reach the cost above by chance: the pr
 | A head is certain if every head that it lacks is from a member that has answered | The three may be two restored members and a faulty one, and the silent member holds the write, of which it has told them nothing since |
 | Go on if every member that answers started with an empty disk | They see the same after three lost disks, beside a silent member that has every write |
 
-Both runs exceed A4, but they are the losses that this fix prevents, and only the owner knows whether a disk was replaced. So the simulated owner now does what `migrate` advises, and goes on without a quorum if the faulty member is silent, every other has answered or cannot catch up, and their logs conflict. The check that a last head contains each confirmed operation is unchanged.
+Both runs exceed A4, but they are the losses that this fix prevents, and only the owner knows whether a disk was replaced. So the simulated owner now does what `migrate` advises, and goes on without a quorum if the faulty member is silent, every other has answered or cannot catch up, and their logs conflict. The check that a last head contains each confirmed operation is unchanged, and `TestSplitLogWithoutRestartsNeedsNoSilentMember` requires that the owner needs no remedy without a restart.

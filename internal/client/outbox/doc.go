@@ -39,7 +39,7 @@
 //  7. Failure of a request. If a request of several writes is refused, or exceeds 256 KiB and fails in any way, its writes next go in
 //     requests of at most half its size. A single write that is refused with 413, and that a read does not show as applied, is withdrawn.
 //     So is a put that is refused with 424, if a deletion that the client can sign waits behind it. Each conditional deletion behind the
-//     put then moves down, and replaces only a version that it knew or an earlier write of the client. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
+//     put then moves down, and replaces only a version that it knew or expected, or an earlier write of the client. A write that is signed as the owner is withdrawn after three refusals that end with 403, because an owner policy
 //     has replaced its signer. Neither 413 nor 403 withdraws a deletion that the client can sign and force.
 //     Resending takes the keys in turn, so one write cannot block those of other keys.
 //  8. Withdrawal. A withdrawn write is no longer sent, and becomes failed or receipted when the holder of its version is seen, or failed if
@@ -71,7 +71,7 @@
 //     earlier deletion of the key is forced and its caller waits, a later one gets no copy. That wait ends once the members show a version above
 //     the limit of the earlier copy and the limit cannot rise, as when that deletion has applied and another write has followed it.
 //  12. At most once. All copies of a deletion have one version, until a confirmed log shows that none can apply. The limit passes no version that
-//     an ordinary signature may hold, and the ordinary version stays between the two. A conditional deletion's copy skips no version. Without a
+//     an ordinary signature may hold, and the ordinary version stays between the two. A conditional deletion's copy has at most its expected version plus one. Without a
 //     caller, a copy is signed or offered only directly after 2f+1 members have shown a version that the call knew, or an earlier write of the
 //     client. One without a limit is also offered over a tombstone, and while the caller of a later unconditional write waits.
 //  13. Order. The commit of a first copy keeps the key's earlier writes from getting another version, and its earlier unsigned calls fail.

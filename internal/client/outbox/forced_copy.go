@@ -141,17 +141,23 @@ func (o *Outbox) planCopy(f *forcing, state *protocol.KeyState, answer *memberAn
 	}
 	own, current := f.write, f.findCopy(state.WriteNonce)
 	expected, isConditional := f.getExpectedVersion()
-	if own != nil && (own.PrecedesForcedCopy || !o.canSign(own) || (isConditional && state.Version != expected)) {
+	claimedVersion, limit := state.Version, expected+1
+	if own != nil && own.expectsNextVersion() { // One copy replaces the known version and the expected one, and the ordinary signature keeps the latter.
+		if limit = expected; claimedVersion == own.KnownVersion {
+			claimedVersion = expected
+		}
+	}
+	if own != nil && (own.PrecedesForcedCopy || !o.canSign(own) || (isConditional && (claimedVersion != expected || (current != nil && current.Version != expected+1)))) {
 		if current == nil {
 			return nil
 		}
 		return new(*current)
 	}
 	switch next := o.newCopy(f, state); {
-	case next.RegistrationVersion == 0 && !o.config.IsOwner, isConditional && !f.mayForceCondition(state.Version, expected):
+	case next.RegistrationVersion == 0 && !o.config.IsOwner, isConditional && !f.mayForceCondition(claimedVersion, expected):
 		return nil
-	case isConditional: // This copy skips no version, so it replaces only the expected one.
-		next.Version, next.MaxChainStart = expected+1, expected+1
+	case isConditional: // This copy replaces no version above the expected one.
+		next.Version, next.MaxChainStart = expected+1, limit
 		return next
 	default:
 		next.Version = cmp.Or(f.getCopy().GetVersion(), f.selectVersion(state.Version, answer.VersionSkip))
@@ -169,7 +175,7 @@ func (o *Outbox) mayReplaceRecord(f *forcing, state *protocol.KeyState, answer *
 		return false
 	case own != nil && own.State == Receipted && state.Version >= own.Write.Version:
 		return false
-	case own != nil && own.HasCondition && (state.Version > own.KnownVersion || state.WriteNonce != own.Write.Binding.Nonce):
+	case own != nil && own.ConditionalVersion > 0 && ((state.Version > own.KnownVersion && !own.expectsNextVersion()) || state.WriteNonce != own.Write.Binding.Nonce):
 		return false // Its previous version is no longer the one that its caller expected, so another client's write with that number does not meet the condition.
 	}
 	return f.isRunning() || mayReplaceAfterCall(f, state, answer)
@@ -246,8 +252,14 @@ func (f *forcing) getExpectedVersion() (version uint64, isConditional bool) {
 	if f.write == nil {
 		return f.task.ExpectedVersion, f.task.IsConditional
 	}
-	return f.write.Write.GetPreviousVersion(), !f.write.IsUnconditional || f.write.HasCondition
+	if f.write.expectsNextVersion() {
+		return f.write.KnownVersion + 1, true
+	}
+	return f.write.Write.GetPreviousVersion(), !f.write.IsUnconditional || f.write.ConditionalVersion > 0
 }
+
+// expectsNextVersion reports whether the write has moved down behind the only put that it expects. The provider may have kept that put.
+func (r *Record) expectsNextVersion() bool { return r.ConditionalVersion == r.KnownVersion+2 }
 
 // mayReplaceAfterCall reports whether the record in state is none that another client may have written after the deletion's call.
 func mayReplaceAfterCall(f *forcing, state *protocol.KeyState, answer *memberAnswer) bool {

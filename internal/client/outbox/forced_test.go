@@ -936,6 +936,9 @@ func (h *forcingHarness) startReleasedDeletion(putCount uint64) (outbox.CallID, 
 func TestReleasedDeletionReplacesNoWriteOfAnotherClient(t *testing.T) {
 	for _, putCount := range []uint64{1, 2} {
 		for _, otherCount := range []int{1, 2, 3} {
+			if putCount == 1 && otherCount == 1 {
+				continue // That write has the expected version.
+			}
 			t.Run(fmt.Sprintf("putCount=%d,otherCount=%d", putCount, otherCount), func(t *testing.T) {
 				h := newForcingHarness(t)
 				h.startReleasedDeletion(putCount)
@@ -949,7 +952,7 @@ func TestReleasedDeletionReplacesNoWriteOfAnotherClient(t *testing.T) {
 	}
 }
 
-func TestCopyOfAReleasedDeletionSkipsNoVersion(t *testing.T) {
+func TestCopyOfAReleasedDeletionReplacesNoVersionAboveTheExpectedOne(t *testing.T) {
 	for _, isRestarted := range []bool{false, true} {
 		for _, hasOtherWrite := range []bool{false, true} {
 			t.Run(fmt.Sprintf("isRestarted=%t,hasOtherWrite=%t", isRestarted, hasOtherWrite), func(t *testing.T) {
@@ -959,11 +962,12 @@ func TestCopyOfAReleasedDeletionSkipsNoVersion(t *testing.T) {
 					h.restart()
 				}
 				h.forceFor(4 * time.Second)
-				h.expectEqual("version of the copy", h.offered[0].Version, 2)
+				h.expectEqual("version of the copy", h.offered[0].Version, 3)
 				entries, state := "[first deleted]", outbox.Receipted
 				if hasOtherWrite {
-					h.writeAsOtherClient("key", "other")
-					entries, state = "[first other]", outbox.Failed
+					h.writeAsOtherClient("key", "second")
+					h.writeAsOtherClient("key", "third")
+					entries, state = "[first second third]", outbox.Failed
 				}
 				h.forceFor(4 * time.Second)
 				h.applyCopies()
@@ -983,6 +987,55 @@ func TestReleasedDeletionFollowsItsPutIfThatAppliesBeforeTheCopy(t *testing.T) {
 	h.replayReceived()
 	h.expectError(h.finishCall(call)[0].Err, nil)
 	h.expectEntries("[first put0 deleted]")
+}
+
+// The provider applies the put that it has refused, before or after the first copy, and no longer answers.
+func TestReleasedDeletionIsForcedOverItsKeptPut(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		for _, delay := range []time.Duration{0, 4 * time.Second} {
+			t.Run(fmt.Sprintf("isRestarted=%t,delay=%s", isRestarted, delay), func(t *testing.T) {
+				h := newForcingHarness(t)
+				_, id := h.startReleasedDeletion(1)
+				if isRestarted {
+					h.restart()
+				}
+				h.forceFor(delay)
+				h.replayReceived()
+				h.forceFor(10 * time.Second)
+				h.expectEntries("[first put0 deleted]")
+				h.restart()
+				h.resendFor(time.Minute)
+				h.expectState(id, outbox.Receipted)
+			})
+		}
+	}
+}
+
+// The second put moves down too, and applies without an answer. A copy for its version could replace another client's write below the expected one.
+func TestReleasedDeletionIsForcedOverTheSecondOfTwoPuts(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startReleasedDeletion(2)
+	request := h.poll(call).Request
+	h.commit()
+	h.applyWrite(request.Writes[0].Write)
+	h.expectEqual("values", h.listValues("key"), "[first put1]")
+	h.forceFor(10 * time.Second)
+	var err error
+	if len(h.offered) == 0 {
+		err = fmt.Errorf("no copy is offered over the values %v", h.listValues("key"))
+	}
+	testutil.ExpectFailure(t, err)
+}
+
+func TestEndedReleasedDeletionIsNotOfferedOverAnotherWrite(t *testing.T) {
+	h := newForcingHarness(t)
+	call, _ := h.startReleasedDeletion(1)
+	h.storeCopy()
+	h.endCall(call)
+	h.writeAsOtherClient("key", "other")
+	h.now += h.config.MaxQueryAge + time.Second
+	h.forceFor(10 * time.Second)
+	h.expectEqual("number of offers", len(h.offered), 0)
 }
 
 // The successor has lost version 1, and has given it to another client's write.

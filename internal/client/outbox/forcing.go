@@ -276,7 +276,7 @@ func (r *ForceRound) NeedsNoSignature(responses []protocol.ForceResponse, quorum
 
 func (r *ForceRound) isAcknowledged(responses []protocol.ForceResponse, quorum int) bool {
 	return r.Copy != nil && countResponses(responses, func(response *protocol.ForceResponse) bool {
-		return response.IsAcknowledged || (r.Copy.MaxChainStart != r.Copy.Version && response.Version >= r.Copy.Version)
+		return response.IsAcknowledged || (r.Copy.MaxChainStart+1 < r.Copy.Version && response.Version >= r.Copy.Version)
 	}) >= quorum
 }
 

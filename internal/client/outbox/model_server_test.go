@@ -80,7 +80,8 @@ func (m *model) applyWrite(write protocol.Write) {
 		return put.Key == write.Key && put.blocksDeletion
 	})
 	m.requiref(!applied.IsConditional || write.GetPreviousVersion() == applied.ExpectedVersion || isReleased, "write %d ignores its condition", applied.number)
-	m.requiref(!applied.IsConditional || write.GetPreviousVersion()+1 == write.Version, "conditional write %d skips a version", applied.number)
+	m.requiref(!applied.IsConditional || write.GetPreviousVersion()+1 == write.Version || (isReleased && write.GetPreviousVersion()+1 == applied.ExpectedVersion && write.Version == applied.ExpectedVersion+1),
+		"conditional write %d skips another version than its expected one", applied.number)
 }
 
 // checkReplacedWrites requires that write follows only the client's earlier writes, and those that overlap its call.

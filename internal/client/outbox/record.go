@@ -116,9 +116,9 @@ type Record struct {
 	PrecedesForcedCopy bool `sample:"-"`
 	// HasGap says that the pending write which this conditional one expected is gone, so its version does not imply its KnownVersion.
 	HasGap bool `sample:"-"`
-	// HasCondition says that the deletion has an expected version, and is IsUnconditional only so that it moves down behind a put without space.
-	// It replaces no version above KnownVersion, and its copy skips none.
-	HasCondition bool `sample:"-"`
+	// ConditionalVersion is 0, or the expected version plus 1 of a deletion that is IsUnconditional only so that it moves down behind a put without space.
+	// Its copy replaces only KnownVersion, or the expected version if that is the next one.
+	ConditionalVersion uint64 `sample:"-"`
 	// Operation numbers the write in the client's operation log. It is 0 without a receipt.
 	Operation uint64
 }
@@ -137,11 +137,11 @@ func (r *Record) Code(c *wire.Codec) {
 func (r *Record) codeState(c *wire.Codec) {
 	const stateBits, stateMask = 3, 7
 	hasKnownVersion, hasPreviousReceipt, hasCopyVersions := r.KnownVersion > 0, r.PreviousReceipt != Receipt{}, !r.CopyVersions.isEmpty()
-	hasChainedVersions, hasCopy := !r.ChainedVersions.isEmpty(), r.ForcedCopy != nil
+	hasChainedVersions, hasCopy, hasCondition := !r.ChainedVersions.isEmpty(), r.ForcedCopy != nil, r.ConditionalVersion > 0
 	flags := [...]*bool{
 		&r.IsQueued, &r.IsUnconditional, &r.IsConfirmed, &r.IsReplacement, &r.IsDetached, &r.IsArchived, &hasKnownVersion, &r.MayBeRetried, &hasPreviousReceipt,
 		&r.IsStopped, &hasCopyVersions, &r.HasMissingHolder, &hasChainedVersions, &r.HasForcedCopy, &hasCopy, &r.PrecedesForcedCopy, &r.IsForcedOnly, &r.HasGap,
-		&r.HasCondition,
+		&hasCondition,
 	}
 	packed := slices.Index(StoredStates, r.State)
 	for index, flag := range flags {
@@ -177,6 +177,11 @@ func (r *Record) codeState(c *wire.Codec) {
 	if hasCopy {
 		if wire.Required(c, &r.ForcedCopy); !r.ForcedCopy.IsForced || r.ForcedCopy.Key != r.Write.Key || r.ForcedCopy.OperationID != r.Write.OperationID {
 			c.Failf("write of key %q has a copy that is no forced deletion with its key and operation ID", r.Write.Key)
+		}
+	}
+	if hasCondition {
+		if c.Uint(&r.ConditionalVersion); r.ConditionalVersion == 0 {
+			c.Failf("write has the flag of a conditional version, but that version is 0")
 		}
 	}
 }

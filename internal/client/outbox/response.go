@@ -288,7 +288,9 @@ func (o *Outbox) canWithdraw(refused *write, code protocol.ErrorCode) bool {
 func (o *Outbox) releaseDeletion(queue *keyQueue, keyVersion uint64) (isReleased bool) {
 	for _, later := range queue.pending {
 		if later.Write.Tombstone && !later.IsReplacement && o.canSign(later) && (later.IsUnconditional || later.ForcedCopy == nil) {
-			later.HasCondition = later.HasCondition || !later.IsUnconditional
+			if !later.IsUnconditional {
+				later.ConditionalVersion = later.Write.Version
+			}
 			later.IsUnconditional, isReleased = true, true
 			o.markDirty(later)
 		}

@@ -99,6 +99,16 @@ func TestSplitLogIsRetiredAfterRestartsWithoutASilentMember(t *testing.T) {
 	}
 }
 
+// Members that have not restarted give certain heads, so the owner's remedy must hide no failure of theirs.
+func TestSplitLogWithoutRestartsNeedsNoSilentMember(t *testing.T) {
+	t.Parallel()
+	w := newSplitWorld(t)
+	w.byzantine.answers = false
+	if result := w.run(); result.Violation != nil || result.EventCounts["retirement"] != 1 || result.EventCounts[silentMemberEvent] != 0 {
+		t.Errorf("the violation is %v and the events are %v; expected no violation, a retirement and no %q", result.Violation, result.EventCounts, silentMemberEvent)
+	}
+}
+
 // newSplitWorld returns the first world with a faulty member, a split and a retirement. It removes the random faults, and retires the log after the conviction.
 func newSplitWorld(t *testing.T) *world {
 	t.Helper()

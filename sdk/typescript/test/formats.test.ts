@@ -156,10 +156,10 @@ test("the stored formats match their fixture, which UPDATE_FORMATS=1 rewrites", 
         precedesForcedCopy: true,
         isForcedOnly: false,
         hasGap: true,
-        hasCondition: undefined,
+        conditionalVersion: undefined,
       },
     }),
-    releasedEntry: bytesToHex(encodeRecord({ ...convertEntry(outboxWrite, false), isUnconditional: true, hasCondition: true })),
+    releasedEntry: bytesToHex(encodeRecord({ ...convertEntry(outboxWrite, false), isUnconditional: true, conditionalVersion: 110 })),
   };
   if (process.env.UPDATE_FORMATS) writeFileSync(fixtureUrl, `${JSON.stringify(formats, undefined, 2)}\n`);
   assert.deepEqual(formats, JSON.parse(readFileSync(fixtureUrl, "utf8")));

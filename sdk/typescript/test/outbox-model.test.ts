@@ -288,7 +288,7 @@ test("a conditional deletion applies behind a put that is refused for lack of sp
   }));
 
 for (const otherWriteCount of [0, 2]) {
-  test(`the copy of a conditional deletion behind a put without space skips no version, with ${otherWriteCount} other writes`, (context) =>
+  test(`the copy of a conditional deletion behind a put without space keeps its condition, with ${otherWriteCount} other writes`, (context) =>
     runInVirtualTime(context, async () => {
       const { model, provider, tab, key } = openHealthyModel();
       Object.assign(provider, { hasFormat2: true, hasMembers: true });
@@ -304,7 +304,7 @@ for (const otherWriteCount of [0, 2]) {
       await deletion;
       model.closeTabs();
       const record = getElement(provider.listRecords(key), -1);
-      assert.deepEqual([record.version, !!record.forced], otherWriteCount === 0 ? [2, true] : [3, false]);
+      assert.deepEqual([record.version, !!record.forced], otherWriteCount === 0 ? [3, true] : [3, false]);
     }));
 }
 

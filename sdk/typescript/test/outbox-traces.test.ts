@@ -45,7 +45,6 @@ const FLAGS = [
   "precedesForcedCopy",
   "isForcedOnly",
   "hasGap",
-  "hasCondition",
 ] as const;
 const ERROR_CODES = Object.entries<ErrorCode>({
   conflict: "conflict",
@@ -148,6 +147,7 @@ function parseRecord(record: GoStruct): WriteRecord {
     valueByteCount: record.getNumber("valueBytes"),
     state: record.getText("state") as WriteState,
     knownVersion: record.getNumber("knownVersion"),
+    conditionalVersion: record.getNumber("conditionalVersion"),
     receipt: findReceipt("receipt"),
     previousReceipt: findReceipt("previousReceipt"),
     copyVersions: findRange("copyVersions"),
@@ -166,6 +166,7 @@ function describeRecord(record: WriteRecord): WriteRecord {
     valueByteCount,
     state,
     knownVersion,
+    conditionalVersion: record.conditionalVersion ?? 0,
     receipt,
     previousReceipt,
     copyVersions,

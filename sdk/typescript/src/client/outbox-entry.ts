@@ -64,7 +64,13 @@ export const OutboxEntry = versioned(
     ),
     hasForcedCopy: trailing(bool),
     orderingFacts: trailing(
-      struct({ forcedCopy: optional(Write), precedesForcedCopy: flag, isForcedOnly: flag, hasGap: flag, hasCondition: trailing(bool) }),
+      struct({
+        forcedCopy: optional(Write),
+        precedesForcedCopy: flag,
+        isForcedOnly: flag,
+        hasGap: flag,
+        conditionalVersion: trailing(uint),
+      }),
     ),
   }),
 );
@@ -88,7 +94,7 @@ export function convertState(state: Outcome["state"]): WriteState {
 
 /** Returns the stored form of `record`. */
 export function encodeRecord(record: WriteRecord): Uint8Array {
-  const hasOrderingFacts = [record.forcedCopy, record.precedesForcedCopy, record.hasGap, record.hasCondition].some(Boolean);
+  const hasOrderingFacts = [record.forcedCopy, record.precedesForcedCopy, record.hasGap, record.conditionalVersion].some(Boolean);
   return encode(OutboxEntry, {
     ...record,
     predecessorId: NO_PREDECESSOR,

@@ -74,8 +74,8 @@ function selectVersionBound(versions: number[], quorum: number): number {
 /** Reports whether `quorum` members hold `copy`, or have its version. */
 export function isAcknowledged(copy: Write, claims: MemberClaim[], quorum: number): boolean {
   return (
-    claims.filter((claim) => claim.isAcknowledged || (copy.maxChainStart !== copy.version && claim.version >= copy.version)).length >=
-    quorum
+    claims.filter((claim) => claim.isAcknowledged || ((copy.maxChainStart ?? 0) + 1 < copy.version && claim.version >= copy.version))
+      .length >= quorum
   );
 }
 
@@ -158,13 +158,29 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
   const isRunning = !!caller && (!own || (isActive(own) && !own.precedesForcedCopy));
   if (state.version === 0 || !hasFormat2(binding) || (!previous && (state.isTombstone || followsAnotherDeletion(outbox, forcing))))
     return undefined;
-  const isUnconditional = own?.isUnconditional && !own.hasCondition;
+  let expectedVersion = own
+    ? own.isUnconditional && !own.conditionalVersion
+      ? undefined
+      : getPreviousVersion(own.write)
+    : caller?.expectedVersion;
+  let claimedVersion = state.version;
+  // The provider may have kept the only put that the deletion expects. So one copy replaces the known version and the expected one.
+  const expectsNextVersion = own && own.conditionalVersion === own.knownVersion + 2;
+  if (expectsNextVersion) {
+    expectedVersion = own.knownVersion + 1;
+    if (claimedVersion === own.knownVersion) claimedVersion++;
+  }
   if (own) {
     // Its previous version is no longer the one that its caller expected, so another client's write with that number does not meet the condition.
-    if (own.hasCondition && (state.version > own.knownVersion || binding.nonce !== own.write.binding?.nonce)) return undefined;
+    if (own.conditionalVersion && ((state.version > own.knownVersion && !expectsNextVersion) || binding.nonce !== own.write.binding?.nonce))
+      return undefined;
     if (own.state === "receipted" && state.version >= own.write.version) return undefined;
     if (!isRunning && !mayReplaceAfterCall(own, queue, state)) return undefined;
-    if (own.precedesForcedCopy || !canSign(outbox, own) || (current && !isUnconditional && state.version + 1 !== current.version))
+    if (
+      own.precedesForcedCopy ||
+      !canSign(outbox, own) ||
+      (current && expectedVersion !== undefined && (claimedVersion !== expectedVersion || current.version !== expectedVersion + 1))
+    )
       return current;
   }
   let registrationVersion = outbox.isOwner ? 0 : ((current ?? own?.write)?.registrationVersion ?? 0);
@@ -185,14 +201,13 @@ function planCopy(outbox: Outbox, forcing: Forcing, state: MemberState, versionS
     signer: outbox.signerKey ?? ZERO_HASH,
     signature: NO_SIGNATURE,
   });
-  const expectedVersion = own ? (isUnconditional ? undefined : getPreviousVersion(own.write)) : caller?.expectedVersion;
   if (expectedVersion !== undefined) {
     // Such a copy makes an earlier one void only if that has a limit of at most the expected version.
     const followsWrite =
       (!previous && listUnresolvedCopies(queue).some(({ forcedCopy }) => (forcedCopy?.maxChainStart ?? Infinity) > expectedVersion)) ||
       (!own && queue.pendingWrites.some((earlier) => blocksConditionalCopy(earlier, expectedVersion)));
-    if (state.version !== expectedVersion || queue.version > expectedVersion || followsWrite) return undefined;
-    return createCopy(expectedVersion + 1, expectedVersion + 1); // It skips no version, so it replaces only the expected one.
+    if (claimedVersion !== expectedVersion || queue.version > expectedVersion || followsWrite) return undefined;
+    return createCopy(expectedVersion + 1, expectedVersion + (expectsNextVersion ? 0 : 1)); // It replaces no version above the expected one.
   }
   const version = previous?.version ?? selectVersion(queue, state.version, versionSkip);
   // A copy without a limit that reached no member could stay valid for ever. So it follows one with a limit, which the members have seen.

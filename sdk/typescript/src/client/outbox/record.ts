@@ -56,8 +56,8 @@ export interface WriteRecord {
   precedesForcedCopy?: boolean;
   /** The pending write that this conditional one expected is gone, so its version does not imply its `knownVersion`. */
   hasGap?: boolean;
-  /** The deletion has an expected version, and is `isUnconditional` only so that it moves down behind a put without space. Its copy skips no version. */
-  hasCondition?: boolean;
+  /** The expected version plus 1 of a deletion that is `isUnconditional` only so that it moves down behind a put without space. */
+  conditionalVersion?: number;
   /** The write was canceled, so a call in another client of the store must not repeat its mutation. */
   isCanceled?: boolean;
   /** Another client of the store has failed the write, and its call has repeated the mutation. */

@@ -315,7 +315,7 @@ function releaseDeletion(outbox: Outbox, queue: KeyQueue, keyVersion: number): b
     (later) => later.write.tombstone && !later.isReplacement && canSign(outbox, later) && (!later.forcedCopy || later.isUnconditional),
   );
   for (const deletion of deletions) {
-    deletion.hasCondition ||= !deletion.isUnconditional;
+    if (!deletion.isUnconditional) deletion.conditionalVersion = deletion.write.version;
     deletion.isUnconditional = true;
     outbox.dirtyWrites.add(deletion);
   }
