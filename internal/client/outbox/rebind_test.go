@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/tallyrod/tallyrod/internal/client/clienterror"
 	"github.com/tallyrod/tallyrod/internal/client/outbox"
 	"github.com/tallyrod/tallyrod/protocol"
 )
@@ -156,4 +157,23 @@ func TestSharedLoadDoesNotSupersedeAWriteAboveAMissingVersion(t *testing.T) {
 			h.expectEqual("states", h.listStates(), expected)
 		})
 	}
+}
+
+// A conditional write expects a pending put. A migration loses that put, and another client takes its version in the successor.
+func TestConditionalWriteFailsOverAnotherWriteOfASuccessor(t *testing.T) {
+	h := newHarness(t)
+	h.isBlocked = true
+	conditional := h.newPut("key", "conditional")
+	conditional.IsConditional, conditional.ExpectedVersion = true, h.put("key", "lost").Write.Version
+	call := h.submit(conditional)
+	h.poll(call)
+	h.handle(outbox.RequestFailed{Call: call, Err: errTimeout, IsRetryable: true})
+	h.isBlocked = false
+	h.migrateKey(0)
+	h.writeAsOtherClient("key", "other")
+	result := h.finishCall(call)[0]
+	h.expectError(result.Err, clienterror.ErrConflict)
+	h.expectEqual("state", result.State, outbox.Failed)
+	h.replayReceived()
+	h.expectEqual("values", h.listValues("key"), "[other]")
 }

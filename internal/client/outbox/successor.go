@@ -113,7 +113,10 @@ func (o *Outbox) rebindWrite(queue *keyQueue, first *write, record *protocol.Wri
 					pending.KnownVersion, pending.IsQueued = min(pending.KnownVersion, record.Version-1), true
 				}
 			}
-			o.recordTakenVersion(queue, record.Version)
+			// A condition on that version meant the write that the migration has lost.
+			if o.recordTakenVersion(queue, record.Version); first.isActive() && first.awaitsCondition() {
+				o.stopWrite(first, newConflictError(queue.key, record.Version))
+			}
 			return
 		}
 	}

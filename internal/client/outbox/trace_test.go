@@ -168,6 +168,7 @@ var tracedTests = []func(*testing.T){
 	TestEndedReleasedDeletionIsNotOfferedOverAnotherWrite,
 	TestReleasedDeletionFollowsItsPutIfThatAppliesBeforeTheCopy,
 	TestReleasedDeletionGetsNoCopyForASuccessor,
+	TestConditionalWriteFailsOverAnotherWriteOfASuccessor,
 	TestBackupFailsNoWriteThatMovedUpBehindALostReceipt,
 	TestConfirmedWriteKeepsItsReceiptInASuccessor,
 	TestWriteThatAnEarlierLogSavedIsSaved,

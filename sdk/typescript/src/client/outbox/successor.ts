@@ -1,7 +1,7 @@
 import type { Hex } from "../../protocol/bytes.js";
 import type { Binding, Write } from "../../protocol/write.js";
 import type { WriteReceipt } from "../results.js";
-import { createWithdrawalError } from "./errors.js";
+import { createConflictError, createWithdrawalError } from "./errors.js";
 import { trackDeletion } from "./forcing.js";
 import { recordReceipt, recordTakenVersion } from "./history.js";
 import type { Outbox } from "./outbox.js";
@@ -16,7 +16,7 @@ import {
   resetRetries,
   stopWrite,
 } from "./queue.js";
-import { isActive, mayApply, isSameReceipt, type OwnWrite } from "./record.js";
+import { awaitsCondition, isActive, mayApply, isSameReceipt, type OwnWrite } from "./record.js";
 import { saveFields } from "./savepoint.js";
 import { removeWrite, setState } from "./table.js";
 import { VersionCache } from "./versions.js";
@@ -122,7 +122,10 @@ export function rebindWrite(outbox: Outbox, queue: KeyQueue, first: OwnWrite, re
       pending.knownVersion = Math.min(pending.knownVersion, record.version - 1);
       pending.isQueued = true;
     }
-    return recordTakenVersion(outbox, queue, record.version);
+    recordTakenVersion(outbox, queue, record.version);
+    // A condition on that version meant the write that the migration has lost.
+    if (isActive(first) && awaitsCondition(first)) stopWrite(outbox, first, createConflictError(record));
+    return;
   }
   let binding = outbox.logBinding;
   // Without a receipt, the write may be later than the lost writes of its key, so none of them may replace it.
