@@ -29,3 +29,5 @@ The simulator's writers keep the first key after a policy has replaced it. Seed 
 A rerun of the first script on saturated cores brought the key back. While the provider withholds the publisher's deletion, the revocation needs 8.2 s of its 10 s timeout. It timed out and then applied, and the command had exited before it repeated the voided deletion, with an error that did not ask for a second run.
 
 The command now waits a second timeout for a revocation that the aggregators enforce. Any failure that leaves the change open asks for a second run. A provider that withholds the revocation itself therefore fails the command after 20 s instead of 10. `TestLongRevocationThatAppliesLateAsksForASecondRun` shows both.
+
+An independent test of that change had the provider refuse the owner's client from then on. Every later run failed at its revocation, and never asked the members, so the key stayed confirmed. The command now repeats the voided deletions after any failure that the provider can cause (`TestLongRevocationRepeatsAVoidedDeletionWithoutTheProvider`).

@@ -14,6 +14,7 @@ import (
 // changePublisherKey runs change, a revocation or a rotation, and then completes the deletions that it or an earlier one has voided.
 func changePublisherKey(command *cobra.Command, flags *writeFlags, name string, change func(context.Context, *client.Client) (client.WriteStatus, error)) error {
 	var status client.WriteStatus
+	var mayHaveApplied bool
 	flags.isRevocation = true
 	err := flags.runWrites(command, func(ctx context.Context, c *client.Client) []client.WriteResult {
 		var err error
@@ -25,12 +26,16 @@ func changePublisherKey(command *cobra.Command, flags *writeFlags, name string, 
 				status, err = receipted, nil
 			}
 		}
+		mayHaveApplied = err == nil || isRetryableDeletionError(err)
 		return newWriteResults(status, err)
 	})
-	if err != nil && status.State != "" && status.State != client.WriteFailed {
-		return fmt.Errorf("%w\nRun the command again once this write has applied, because it voids the pending forced deletions of publisher %q", err, name)
-	} else if err != nil && !errors.Is(err, client.ErrNotFound) { // A second run of a revocation finds no registration.
+	switch {
+	case errors.Is(err, client.ErrNotFound): // A second run of a revocation finds no registration.
+	case err != nil && !mayHaveApplied:
 		return err
+	case err != nil: // The change may have applied, also in an earlier run, and the provider must not prevent the rest by refusing this client.
+		_, voidedErr := completeVoidedDeletions(command, flags, name, client.WriteStatus{})
+		return errors.Join(err, voidedErr, fmt.Errorf("run the command again until it succeeds, because the change voids the pending forced deletions of publisher %q", name))
 	}
 	deletedCount, voidedErr := completeVoidedDeletions(command, flags, name, status)
 	if deletedCount > 0 {

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/tallyrod/tallyrod/client"
+	"github.com/tallyrod/tallyrod/internal/operations/deployment"
 	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 )
 
@@ -75,8 +78,28 @@ func TestLongRevocationThatAppliesLateAsksForASecondRun(t *testing.T) {
 	defer stop()
 	start := time.Now()
 	_, message := c.runWithCode(exitFailure, "", "publisher revoke demo --config owner.yaml")
-	c.expectContains(message, "Run the command again")
+	c.expectContains(message, "run the command again until")
 	if elapsed := time.Since(start); elapsed < 2*client.DefaultTimeout {
 		t.Errorf("the command waited %s for a revocation that the aggregators enforce; expected two timeouts", elapsed)
 	}
+}
+
+func TestLongRevocationRepeatsAVoidedDeletionWithoutTheProvider(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	c := startOwnerCluster(t, 0)
+	c.saveWrites("client.yaml", client.Mutation{Key: "demo/key", Value: []byte("compromised")})
+	stop := c.censorDeletion("demo/key")
+	defer stop()
+	_, message := c.runWithCode(exitFailure, "", "delete demo/key --state-directory publisher")
+	c.expectContains(message, "the aggregators enforce it")
+	ctx, cancel := context.WithTimeout(t.Context(), commandTimeout)
+	defer cancel()
+	_, err := c.openClient("owner.yaml", client.Options{}).RevokePublisher(ctx, "demo")
+	c.expectNoError(err)
+
+	c.signalRole(deployment.RoleServer, syscall.SIGSTOP)
+	defer c.signalRole(deployment.RoleServer, syscall.SIGCONT)
+	_, message = c.runWithCode(exitFailure, "", "publisher revoke demo --config owner.yaml")
+	c.expectContains(message, "repeating them with the owner's key")
 }
