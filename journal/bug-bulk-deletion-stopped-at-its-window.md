@@ -38,3 +38,5 @@ It now ends only at an error that the provider cannot choose: an unauthorized ke
 Reading that code showed two more ways to stop it. The deletion of an absent key fails for as long as the provider refuses, so 32 such batches kept every slot; repeated batches now have slots of their own. And a deletion with an unconfirmed receipt was repeated as a new one, which the new count would have taken for endless progress; it is now awaited.
 
 Tests: `TestNoAnswerOfTheProviderEndsABulkDeletion`, `TestLongDeleteFileReachesAKeyBehindAbsentOnes`.
+
+That was not enough for absent keys. An independent test of it listed 13,000 of them with 20 live ones, and none of the 20 was deleted: the absent keys took the 16 forcing slots, and were no progress. The command now reads through the fallback, and sends no deletion for a key that the aggregators show without a record until the provider answers. One run deletes the 20. The cost is one read at the aggregators for each 128 keys and retry while the provider refuses. `TestLongDeleteFileForcesNoDeletionOfAnAbsentKey` shows it.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,8 @@ type bulkDeletion struct {
 	progress keyProgress
 	// lastWrites has the last deletion in each log. Its receipt covers the client's earlier writes.
 	lastWrites map[protocol.Hash]client.WriteResult
+	// deferredKeys has the keys that the aggregators have shown without a record.
+	deferredKeys map[string]bool
 }
 
 func runBulkDeletion(command *cobra.Command, flags *writeFlags, path string, allowsMissing bool) error {
@@ -71,6 +74,7 @@ func runBulkDeletion(command *cobra.Command, flags *writeFlags, path string, all
 	if err != nil {
 		return newUsageError("nothing was deleted: %s: %w", path, err)
 	}
+	flags.fallback = client.FallbackAggregators // A provider must not hide which of the keys have records.
 	return (&bulkDeletion{allowsMissing: allowsMissing}).run(command, flags, keys)
 }
 
@@ -97,6 +101,7 @@ func (d *bulkDeletion) run(command *cobra.Command, flags *writeFlags, keys []str
 func (d *bulkDeletion) deleteKeys(ctx context.Context, c *client.Client, keys []string, setAwaited func(string)) error {
 	defer d.progress.finish()
 	d.keyCount, d.earlierWrites, d.lastWrites = len(keys), map[string]client.WriteStatus{}, map[protocol.Hash]client.WriteResult{}
+	d.deferredKeys = map[string]bool{}
 	for _, write := range c.ListWrites() {
 		if write.State != client.WriteFailed {
 			d.earlierWrites[write.Key] = write
@@ -164,15 +169,14 @@ func isRetryableDeletionError(err error) bool {
 	return err != nil && !errors.Is(err, client.ErrUnauthorized) && !errors.Is(err, client.ErrInvalid) && !errors.Is(err, client.ErrClosed)
 }
 
-// retryDeletions repeats the deletions of keys, which have failed with firstErr, while their error is retryable and until ctx ends.
-func (d *bulkDeletion) retryDeletions(ctx context.Context, c *client.Client, keys []string, firstErr error) error {
-	err := firstErr
-	for isRetryableDeletionError(err) {
-		if wait.Sleep(ctx, deletionRetryInterval) != nil {
-			return firstErr
-		}
+// retryDeletions repeats the deletions of keys, which have failed with err, while their error is retryable and until ctx ends.
+func (d *bulkDeletion) retryDeletions(ctx context.Context, c *client.Client, keys []string, err error) error {
+	for isRetryableDeletionError(err) && wait.Sleep(ctx, deletionRetryInterval) == nil {
 		d.retrySlots <- struct{}{}
-		keys, err = d.runBatch(ctx, c, keys, d.retrySlots)
+		previousErr := err
+		if keys, err = d.runBatch(ctx, c, keys, d.retrySlots); err != nil && ctx.Err() != nil { // The end of ctx hides the cause.
+			return previousErr
+		}
 	}
 	return err
 }
@@ -186,8 +190,8 @@ func (d *bulkDeletion) runBatch(ctx context.Context, c *client.Client, keys []st
 	return d.tryDeletions(ctx, c, keys)
 }
 
-// tryDeletions returns the keys whose deletions have failed, and the error of one of them.
-func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
+// readRecords returns an item for each key, which is zero if no node has answered.
+func (d *bulkDeletion) readRecords(ctx context.Context, c *client.Client, keys []string) ([]client.Item, error) {
 	queries := make([]client.Query, len(keys))
 	for index, key := range keys {
 		queries[index] = client.Query{Key: key, KnownVersion: protocol.AnyVersion}
@@ -199,13 +203,40 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 	}
 	items, err := c.GetMany(lookupCtx, queries)
 	if err != nil && d.signers != nil { // The aggregators have not answered either.
-		return keys, err
+		return nil, err
 	} else if err != nil { // A provider must not stop the deletions by refusing the read.
 		items = make([]client.Item, len(keys))
 	}
+	return items, nil
+}
+
+// isAbsentAtAggregators reports whether item is from the fallback, which is no operation, and has no record.
+func isAbsentAtAggregators(item *client.Item) bool {
+	return item.Confirmed && !item.Found && item.Operation == 0
+}
+
+// deferKeys counts each of keys as progress once, and returns the error with which they are tried again.
+func (d *bulkDeletion) deferKeys(keys []string) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	for _, key := range keys {
+		if !d.deferredKeys[key] {
+			d.deferredKeys[key] = true
+			d.reportProgress()
+		}
+	}
+	return fmt.Errorf("%w: the provider does not answer, and the aggregators have no record of key %q", client.ErrUnavailable, keys[0])
+}
+
+// tryDeletions returns the keys whose deletions have failed, and the error of one of them.
+func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys []string) (remainingKeys []string, err error) {
+	items, err := d.readRecords(ctx, c, keys)
+	if err != nil {
+		return keys, err
+	}
 	var deletions []client.Mutation
 	var resumed []client.WriteResult
-	var missingKeys []string
+	var missingKeys, deferredKeys []string
 	for index, key := range keys {
 		item := &items[index]
 		switch earlier, hasEarlier := d.earlierWrites[key]; {
@@ -214,6 +245,8 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 		case item.Confirmed && !item.Found && item.Version == earlier.Version && (earlier.State == client.WriteReceipted || earlier.State == client.WriteSaved):
 			resumed = append(resumed, client.WriteResult{WriteStatus: earlier})
 		case item.Confirmed && item.Found && d.signers != nil && item.Signer != d.signers[key]:
+		case isAbsentAtAggregators(item) && earlier.ValueHash == (protocol.Hash{}): // They force no such deletion, but it would take the turn of another.
+			deferredKeys = append(deferredKeys, key)
 		case d.isConditional:
 			deletions = append(deletions, client.Mutation{Key: key, Delete: true, Conditional: true, ExpectedVersion: item.Version})
 		default:
@@ -222,8 +255,11 @@ func (d *bulkDeletion) tryDeletions(ctx context.Context, c *client.Client, keys 
 	}
 	results := d.writeDeletions(ctx, c, deletions)
 	pendingCount := len(deletions) - len(results)
-	if remainingKeys, err = d.countBatch(slices.Concat(resumed, results), len(resumed), missingKeys); len(remainingKeys)+pendingCount < len(keys) {
+	if remainingKeys, err = d.countBatch(slices.Concat(resumed, results), len(resumed), missingKeys); len(remainingKeys)+len(deferredKeys)+pendingCount < len(keys) {
 		d.reportProgress()
+	}
+	if len(deferredKeys) > 0 {
+		return append(remainingKeys, deferredKeys...), cmp.Or(err, d.deferKeys(deferredKeys))
 	}
 	return remainingKeys, err
 }

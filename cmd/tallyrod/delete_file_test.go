@@ -140,6 +140,16 @@ func TestLongDeleteFileReachesAKeyBehindAbsentOnes(t *testing.T) {
 	testutil.WaitUntil(t, commandTimeout, "a request names the last key", hasLastKey.Load)
 }
 
+func TestLongDeleteFileForcesNoDeletionOfAnAbsentKey(t *testing.T) {
+	testutil.RequireLongTests(t)
+	t.Parallel()
+	d := newTestDirectory(t)
+	_, nodes := d.startDevnet(smallDevnetFlags + " --plaintext")
+	d.startOwnerProxies(nodes, func(string, []byte) (isRefused bool) { return true })
+	_, message := d.runWithCode(exitFailure, "demo/absent", "delete --file - --allow-missing --config owner.yaml")
+	d.expectContains(message, `the aggregators have no record of key "demo/absent"`)
+}
+
 func TestDeleteFileStartsWithTheKeysThatNoEarlierRunHasReached(t *testing.T) {
 	d := bulkDeletion{earlierWrites: map[string]client.WriteStatus{"deleted": {}, "put": {ValueHash: protocol.Hash{1}}}}
 	if keys, expected := d.sortKeys([]string{"deleted", "put", "new"}), []string{"put", "new", "deleted"}; !slices.Equal(keys, expected) {
