@@ -17,6 +17,8 @@ With four validators whose answers took 700 ms to reach the servers and the aggr
 
 **Cost.** Those commands took 3.9 to 5.9 s instead of 1.7 to 2.2, because a busy member keeps its turn. The same holds in the first 3 s of a pause of the validators.
 
+An independent test put the client as far from the validators as the nodes. A first read then took 7.6 to 9.1 s instead of 3.6 to 4.6 at a round trip of 700 ms, and 2 of 8 failed at 1.3 s. At 400 ms both take 0.6 s. The fix stays, because without it a provider alone can overload the aggregators and then send every session to the validators, which delays its conviction. A longer batch while finality is recent would cover distant validators, but it changes the relay's cadence under overload and was not built. `TestRelayFarFromTheValidatorsGivesAnAnswer` is the expected failure.
+
 **Not covered.** A faulty aggregator can still give that answer, and so can one whose ledger updates stall for over 3 s.
 
 **Tests.** `TestRelayThatSeesFinalBlocksReportsNoOutageAfterItsTimeout`, `TestFinalityIsRecentOnlyAfterAnIncreaseOfTheHeight`.

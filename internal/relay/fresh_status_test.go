@@ -19,7 +19,10 @@ import (
 	"github.com/tallyrod/tallyrod/protocol/wire"
 )
 
-const faultOldStatus fault = "old status"
+const (
+	faultOldStatus fault = "old status"
+	faultDistant   fault = "distant"
+)
 
 func serveRoutes(t *testing.T, register func(*inbound.Server)) *transport.Client {
 	server, err := inbound.Listen("127.0.0.1:0", inbound.ServerOptions{})
@@ -58,7 +61,9 @@ func startValidators(t *testing.T, genesis *protocol.Genesis, injected fault, fa
 		answer.Status.Convicted = ownFault != faultOldStatus
 		validators[endpoint] = serveRoutes(t, func(server *inbound.Server) {
 			handleWithFault(server, api.RouteSignStatus, ownFault, func(request *protocol.StatusRequest) (wire.Message, []*protocol.Signature) {
-				signatureCount.Add(1)
+				if signatureCount.Add(1); ownFault == faultDistant {
+					time.Sleep(1600 * time.Millisecond)
+				}
 				signed := answer
 				signed.Signature = protocoltest.NewKey(fmt.Sprint("validator", index)).Sign(signed.Status.FreshStatement(genesis.ID(), request.Challenge, 0))
 				return &signed, []*protocol.Signature{&signed.Signature}
@@ -162,6 +167,20 @@ func TestRelayThatSeesFinalBlocksReportsNoOutageAfterItsTimeout(t *testing.T) {
 	if err := member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), new(protocol.StatusResponse)); !protocol.HasCode(err, protocol.CodeUnavailable) {
 		t.Errorf("the error is %v; expected code %d", err, protocol.CodeUnavailable)
 	}
+}
+
+// Each member that answers 503 keeps its turn, so a new client asks the validators only after several seconds.
+func TestRelayFarFromTheValidatorsGivesAnAnswer(t *testing.T) {
+	t.Parallel()
+	genesis := protocoltest.NewGenesis(1)
+	genesis.Ledger.BlockIntervalMillis = uint64(time.Hour.Milliseconds()) // The final block stays recent.
+	options := Options{Genesis: genesis, Configuration: &genesis.Log, Dial: startValidators(t, genesis, faultDistant, len(genesis.Validators), new(atomic.Int64))}
+	var relay *Relay
+	member := &testRelay{T: t, client: serveRoutes(t, func(server *inbound.Server) { relay = New(server, options) })}
+	testutil.RunInBackground(t.Context(), t, relay.Run)
+	relay.SetFinalHeight(1)
+	relay.SetFinalHeight(2)
+	testutil.ExpectFailure(t, member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), new(protocol.StatusResponse)))
 }
 
 func TestFinalityIsRecentOnlyAfterAnIncreaseOfTheHeight(t *testing.T) {
