@@ -294,3 +294,27 @@ The reads are drawn from every 100th key; the other initial records have placeho
 
 In one run of 9 minutes on 16 cores, the largest process peaked at 221 bytes a key with its caches (target: 250). The database took 225 bytes a key.
 Loading took 323 s, and a replica served 25 s after a SIGKILL.
+
+## The fourth release against the third and the baseline
+
+### A burst of revocations
+
+`tallyrod simulate scenarios/woodvale-revocations.yaml` has uneven keys and publishers, and triples the write rate for 12 s. The runs alternated on an idle machine. One of the release's did not end within 130 s.
+
+| Figure | Target | `34a6334` | `579b60a` |
+| --- | --- | --- | --- |
+| Write p50, ms | | 13,522, 13,623 | 24, 23, 22 |
+| Write p99, ms | 250 | 33,018, 33,219 | 91, 83, 84 |
+| Operations not completed | 0 | 18,257, 18,121 | 0, 0, 0 |
+| Read p99, ms | | 23, 23 | 34, 28, 28 |
+
+### Against the baseline
+
+`scenarios/woodvale.yaml` ran alternately on an idle machine, with a duration of 24 s, seed 4107, 100,000 keys, skews of 1.07 and 0.95, `attest: on_close`, a fork at 3 s and its cheat at 23 s. The [baseline](baseline.md) confirms nothing.
+
+| Figure | `a8e1a36` | `bc49e4f` |
+| --- | --- | --- |
+| Read p50, ms | 2,919, 10, 10 | 16, 15, 14 |
+| Read p99, ms | 6,359, 323, 250 | 182, 198, 174 |
+| Write p99, ms | 2,718, 212, 175 | 148, 160, 149 |
+| CPU of all nodes per operation, µs | 142, 158, 160 | 86, 84, 81 |
