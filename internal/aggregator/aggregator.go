@@ -186,7 +186,6 @@ func (a *aggregator) runTicks() error {
 		if view := a.ledgerView.Load(); view != nil {
 			a.relay.SetConfiguration(view.final.ConfigurationAt(a.status.Load().AcknowledgmentEpoch))
 			a.relay.SetFinalSequence(view.final.LatestConfiguration().Sequence)
-			a.relay.SetFinalHeight(view.finalHeader.Height)
 		}
 		if a.step(func(*audit.Core) {}) {
 			a.updateReadiness()

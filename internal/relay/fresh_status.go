@@ -21,32 +21,7 @@ const (
 	statusBatchTimeout = 600 * time.Millisecond
 	statusHedgeDelay   = statusBatchTimeout / 4
 	maxPendingStatuses = 8 << 10
-	// A new final block shows that the validators run for recentFinalityBlocks and recentFinalityMargin, which covers the ledger updates of an overloaded node.
-	recentFinalityBlocks, recentFinalityMargin = 2, 2 * time.Second
 )
-
-// errLateSignatures replaces a response without a status, which a client would take for an outage of the ledger (journal/bug-overloaded-relay-reports-an-outage.md).
-var errLateSignatures = protocol.Errorf(protocol.CodeUnavailable, "the validators finalize blocks, but their signatures have not reached this relay in time")
-
-// finalHeight is the height of the latest final block. increasedAt is zero for the first one, whose age is unknown.
-type finalHeight struct {
-	height      uint64
-	increasedAt time.Time
-}
-
-// SetFinalHeight takes the height of the ledger's latest final block. Calls must not overlap.
-func (r *Relay) SetFinalHeight(height uint64) {
-	if previous := r.finalHeight.Load(); previous == nil {
-		r.finalHeight.Store(&finalHeight{height: height})
-	} else if height > previous.height {
-		r.finalHeight.Store(&finalHeight{height, time.Now()})
-	}
-}
-
-func (r *Relay) isFinalityRecent() bool {
-	latest := r.finalHeight.Load()
-	return latest != nil && time.Since(latest.increasedAt) < recentFinalityBlocks*r.options.Genesis.Ledger.BlockInterval()+recentFinalityMargin
-}
 
 type statusCall struct {
 	call    *inbound.Call
@@ -90,12 +65,7 @@ func (r *Relay) relayStatusRequests(ctx context.Context, calls []statusCall) {
 // fetchStatus answers also while an edge's servers are down. All its sessions check the status then, and would dial the aggregators.
 func (r *Relay) fetchStatus(ctx context.Context, request protocol.StatusRequest) (response protocol.StatusResponse, err error) {
 	if r.options.QueryServer == nil {
-		ctx, cancel := context.WithTimeout(ctx, statusBatchTimeout)
-		defer cancel()
-		if response.Fresh = r.collectSignatures(ctx, request); response.Fresh == nil && ctx.Err() != nil && r.isFinalityRecent() {
-			return response, errLateSignatures
-		}
-		return response, nil
+		return protocol.StatusResponse{Fresh: r.collectSignatures(ctx, request)}, nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

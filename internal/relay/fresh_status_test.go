@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/tallyrod/tallyrod/internal/ledger/api"
@@ -154,47 +153,14 @@ func TestPathsOfAnEdgeAndAServerAreJoined(t *testing.T) {
 }
 
 // A client takes the provider's and one aggregator's answer without a status for an outage of the ledger, and dials a quorum of validators.
-func TestRelayThatSeesFinalBlocksReportsNoOutageAfterItsTimeout(t *testing.T) {
+func TestRelayWithLateSignaturesReportsNoOutage(t *testing.T) {
 	t.Parallel()
 	genesis := protocoltest.NewGenesis(1)
-	genesis.Ledger.BlockIntervalMillis = uint64(time.Hour.Milliseconds()) // The final block stays recent.
-	options := Options{Genesis: genesis, Configuration: &genesis.Log, Dial: startValidators(t, genesis, faultSilent, len(genesis.Validators), new(atomic.Int64))}
-	var relay *Relay
-	member := &testRelay{T: t, client: serveRoutes(t, func(server *inbound.Server) { relay = New(server, options) })}
-	testutil.RunInBackground(t.Context(), t, relay.Run)
-	relay.SetFinalHeight(1)
-	relay.SetFinalHeight(2)
-	if err := member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), new(protocol.StatusResponse)); !protocol.HasCode(err, protocol.CodeUnavailable) {
-		t.Errorf("the error is %v; expected code %d", err, protocol.CodeUnavailable)
+	member := &testRelay{T: t, client: startStatusNode(t, genesis, Options{Dial: startValidators(t, genesis, faultDistant, len(genesis.Validators), new(atomic.Int64))})}
+	var response protocol.StatusResponse
+	var failure error
+	if err := member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), &response); err == nil && response.Fresh == nil {
+		failure = errors.New("the relay answers that the validators have signed no status, although all of them sign")
 	}
-}
-
-// Each member that answers 503 keeps its turn, so a new client asks the validators only after several seconds.
-func TestRelayFarFromTheValidatorsGivesAnAnswer(t *testing.T) {
-	t.Parallel()
-	genesis := protocoltest.NewGenesis(1)
-	genesis.Ledger.BlockIntervalMillis = uint64(time.Hour.Milliseconds()) // The final block stays recent.
-	options := Options{Genesis: genesis, Configuration: &genesis.Log, Dial: startValidators(t, genesis, faultDistant, len(genesis.Validators), new(atomic.Int64))}
-	var relay *Relay
-	member := &testRelay{T: t, client: serveRoutes(t, func(server *inbound.Server) { relay = New(server, options) })}
-	testutil.RunInBackground(t.Context(), t, relay.Run)
-	relay.SetFinalHeight(1)
-	relay.SetFinalHeight(2)
-	testutil.ExpectFailure(t, member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), new(protocol.StatusResponse)))
-}
-
-func TestFinalityIsRecentOnlyAfterAnIncreaseOfTheHeight(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		relay := &Relay{options: Options{Genesis: &protocol.Genesis{Ledger: protocol.LedgerParameters{BlockIntervalMillis: 500}}}}
-		for _, step := range []struct {
-			height   uint64
-			delay    time.Duration
-			isRecent bool
-		}{{7, 0, false}, {8, 3*time.Second - 1, true}, {8, 1, false}, {9, 0, true}} {
-			relay.SetFinalHeight(step.height)
-			if time.Sleep(step.delay); relay.isFinalityRecent() != step.isRecent {
-				t.Errorf("isFinalityRecent is %t after the step %+v", !step.isRecent, step)
-			}
-		}
-	})
+	testutil.ExpectFailure(t, failure)
 }

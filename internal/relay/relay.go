@@ -60,7 +60,6 @@ type Relay struct {
 	notices        *noticeCache
 	progress       progressFeed
 	status         statusFeed
-	finalHeight    atomic.Pointer[finalHeight]
 
 	mutex sync.Mutex
 	// nodes retains the health of each aggregator and validator between batches.
