@@ -74,6 +74,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Under `require`, a victim that reached no member attested an epoch late](bug-unreachable-victim-attests-late.md)
 - Bug: [A mirror missed a withheld policy at aggregators of the previous release](bug-new-mirror-ignores-old-suspensions.md)
 - Bug: [Sixteen refused writes made every read of a TypeScript client fail](bug-refused-writes-block-typescript-reads.md)
+- Bug: [`status` showed no problem while reset clocks stalled the ledger](bug-status-misses-reset-clocks.md)
 
 ## Servers and replication
 
@@ -116,12 +117,15 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [A disk of an earlier cluster with the configured voters never rejoined](bug-earlier-cluster-with-the-same-voters.md)
 - Bug: [A read replica blocked the restore from backups of replaced voters](bug-read-replica-blocks-a-restore.md)
 - Bug: [The smaller of two backups started the new cluster](bug-smaller-backup-starts-the-cluster.md)
+- Bug: [A restored voter on an abandoned branch made the others delete their current disks](bug-abandoned-branch-deletes-current-disks.md)
+- Bug: [Backups that followed the manual did not open](bug-backup-of-a-running-voter.md)
 
 ## Load, overload and the network
 
 - [Where the time goes with 108,000 phones](time-budget-connections.md)
 - [Convictions and recovery with 108,000 phones, after the second connection fixes](time-budget-priority.md)
 - [A victim's report passes the other sessions](view-hints.md)
+- [The final check at Woodvale's size](time-budget-final.md)
 - Bug: [The client shed the read that a revocation waited for](bug-shed-lookup-fails-a-revocation.md)
 - [The order of TLS handshakes, and eviction from a full port](handshake-order.md)
 - [The limit of one process on shared connections](shared-connection-limit.md)
@@ -195,6 +199,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [One auditor's slow, large answer holds a call](bug-slow-large-answer-holds-a-call.md)
 - [Where the time goes at Woodvale's full size](time-budget.md)
 - Bug: [Two lost ClientHellos silenced a victim for 10 to 30 s](bug-lost-hints-silence-a-victim.md)
+- Bug: [A slow aggregator sends every session to a quorum of validators](bug-overloaded-relay-reports-an-outage.md)
 
 ## The ledger
 
@@ -361,6 +366,11 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [Another tab's receipt ended a call that was waiting for its confirmation](bug-tab-interrupts-a-confirmation.md)
 - Bug: [Two writes without an outcome in 100,000 seeds](bug-writes-without-an-outcome-in-100000-seeds.md)
 - Bug: [A deletion that had applied kept the next one from being forced](bug-applied-deletion-blocks-forcing.md)
+- Bug: [A restored backup reported an applied write as `failed`](bug-backup-misses-a-move-behind-a-lost-receipt.md)
+- Bug: [A conditional write inspected its key until its timeout](bug-conditional-write-loops-in-a-successor.md)
+- Bug: [A provider's false claim of pruning ended a deletion](bug-false-pruning-ends-a-deletion.md)
+- Bug: [A conditional deletion removed another client's later writes](bug-released-deletion-loses-its-condition.md)
+- Bug: [A write that another tab had loaded ended `superseded`](bug-shared-load-supersedes-a-write.md)
 
 ## The TypeScript SDK
 
@@ -627,6 +637,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [`watch` never attested, and its state grew by 0.7 GB a day](bug-watch-never-attests.md)
 - Bug: [`watch` skipped changes when the webhook's URL changed](bug-watch-skips-after-a-new-url.md)
 - Bug: [Each webhook delivery opened a new connection](bug-webhook-connection-per-delivery.md)
+- Bug: [A value proof stated a time after its read](bug-postdated-value-proof.md)
 
 ## Testing and method
 
@@ -685,3 +696,4 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Independent checks of the fixes after the fourth release](checks-of-the-fixes-after-0.4.md)
 - [Checks of the tests that the connection fixes changed](checks-of-the-connection-fixes.md)
 - Bug: [A test did not wait for the value that it read](bug-test-did-not-wait-for-a-value.md)
+- Bug: [Two tests needed an `unverified` verdict with blocks of 60 ms](bug-short-blocks-starve-two-verdict-tests.md)
