@@ -22,3 +22,9 @@ An earlier prototype took any quorum of reports as the end of the doubt. That qu
 **Tests.** `status_signer_test.go`, the `clocks` workload, and its mutant `status_lag_omits_a_pause`.
 
 **Cost.** One round trip without signatures after a step. A validator whose clock stays more than 2 slots from a quorum's after a step signs none, and relays use the others.
+
+## The signer answered before the core saw the step
+
+Seed 7008343 of a later 20,000 had a validator pause for 20 slots during a lead, while its clock was set back by 10. It signed before its core had taken the next reading, so it counted 10 slots, and a client accepted a status without a verdict that was 20 slots old.
+
+During a lead, the signer now applies the core's rule itself: a reading that skips a slot gives the maximum lag. `TestSignerFromBeforeAPauseDuringALeadSignsTheMaximumLag` shows it. A step back that equals the pause to within a slot is still invisible in the clock, and the lag is then understated by that step until the peers' blocks arrive.

@@ -39,7 +39,7 @@ The verdict is `unverified` and never `convicted`, and a later `consistent` epoc
 | No member retains the entries after the backup | A load is a Raft entry, so it cannot be a listing of the directory | Newer disks, or a migration |
 | The backup has a batch that was never committed, or an abandoned branch | The new leader commits and applies its Raft log before it loads, and a store cannot undo that | A migration |
 
-The second case needs a change of leader just after the backup, or two restores. It ends 2 of 100 seeds of the simulator's schedule "all disks from a backup", which restores twice.
+The second case needs a change of leader just after the backup, or two restores. It ends 2 of 100 seeds of the simulator's schedule "all disks from a backup", which restores twice. Seed 7000546 of the default workloads shows it too: the second disks hold two entries that were never proposed.
 Discarding the uncommitted end of the Raft log would avoid it. But a voter cannot tell a restore from a power loss, after which that end holds up to a second of confirmed entries, so every such start would depend on a load. It was not built.
 
 ### A prototype that loads a listing

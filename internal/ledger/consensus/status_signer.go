@@ -15,6 +15,8 @@ type StatusSigner struct {
 	expirySlot, maxLagSlots uint64
 	// clockSlot is the reading of that clock from which expirySlot was derived. An earlier reading says nothing about the lag.
 	clockSlot uint64
+	// hasLead says that the slots lead that clock. A reading that skips a slot may then hide a longer pause and a step back.
+	hasLead bool
 }
 
 // GetStatusSigner returns the signer of the status after the final block.
@@ -28,7 +30,7 @@ func (c *Core) GetStatusSigner() StatusSigner {
 		return StatusSigner{key: c.config.Key, ledgerID: c.ledgerID, status: c.logStatus.status, maxLagSlots: maxLagSlots}
 	}
 	remainingSlots := subtractSaturating(c.tree.final.Header.Slot+c.genesis.Ledger.ConfirmationDepth+maxLagSlots, slot)
-	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots, c.clock.slot}
+	return StatusSigner{c.config.Key, c.ledgerID, c.logStatus.status, c.clock.slot + remainingSlots, maxLagSlots, c.clock.slot, c.slot > c.clock.slot}
 }
 
 // SignStatus answers api.RouteSignStatus while the validator's clock shows clockSlot.
@@ -38,7 +40,7 @@ func (s *StatusSigner) SignStatus(clockSlot uint64, request protocol.StatusReque
 	}
 	// A refusal would send every session to a quorum of validators while finality stalls, as it does after an outage.
 	lagSlots := s.maxLagSlots
-	if s.clockSlot <= clockSlot && clockSlot < s.expirySlot {
+	if s.clockSlot <= clockSlot && clockSlot < s.expirySlot && (!s.hasLead || clockSlot <= s.clockSlot+1) {
 		lagSlots = subtractSaturating(s.maxLagSlots, s.expirySlot-clockSlot)
 	}
 	return &api.SignedStatus{Status: *s.status, LagSlots: lagSlots, Signature: s.key.Sign(s.status.FreshStatement(s.ledgerID, request.Challenge, lagSlots))}, nil

@@ -1,8 +1,10 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
 
+	"github.com/tallyrod/tallyrod/internal/simulation/testutil"
 	"github.com/tallyrod/tallyrod/protocol"
 )
 
@@ -74,6 +76,36 @@ func TestPauseDuringALeadCountsTowardTheLag(t *testing.T) {
 	if c.runSlots(recoverySlots); !c.isSigningStatus(paused) {
 		t.Error("the validator has caught up, and does not sign its status")
 	}
+}
+
+// The clock shows 5 slots for a pause of any length, if it was set back meanwhile.
+func TestSignerFromBeforeAPauseDuringALeadSignsTheMaximumLag(t *testing.T) {
+	c := newCluster(t, 4, protocol.FinalityQuorum, 1)
+	c.stepClocks(c.members, slotsPerHour)
+	c.runSlots(40)
+	c.stepClocks(c.members, 0)
+	c.requireRecovery()
+	signer, maxLag := c.members[0].core.GetStatusSigner(), c.genesis.Ledger.GetMaxStatusLag()
+	for slotCount, isMaximum := range map[uint64]bool{1: false, 5: true} {
+		if signed, err := signer.SignStatus(signer.clockSlot+slotCount, protocol.StatusRequest{}); err != nil || (signed.LagSlots == maxLag) != isMaximum {
+			t.Errorf("%d slots later, the answer is %+v, with error %v; expected the maximum lag: %t", slotCount, signed, err, isMaximum)
+		}
+	}
+}
+
+func TestPauseThatAStepBackHidesCountsTowardTheLag(t *testing.T) {
+	c := newRunningCluster(t)
+	paused, pauseSlots := c.members[0], 2*c.genesis.Ledger.EpochBlocks
+	core := paused.core
+	paused.core = nil
+	c.runSlots(pauseSlots)
+	paused.core = core
+	c.stepClocks(c.members[:1], -int64(pauseSlots))
+	var failure error
+	if c.isSigningStatus(paused) {
+		failure = errors.New("the validator signs a low lag after a pause of 2 epochs")
+	}
+	testutil.ExpectFailure(t, failure)
 }
 
 func TestCorrectedClocksDoNotStopTheSigningOfStatuses(t *testing.T) {

@@ -20,6 +20,7 @@ func TestKnownFailingSeeds(t *testing.T) {
 		"victim leaves with refused receipts":  3005200,
 		"restarts on a split log":              4019832,
 		"split before the first recovery":      3005282,
+		"step back hides part of a pause":      7008343,
 	} {
 		t.Run(name, func(t *testing.T) {
 			if violation := runSeed(t, seed, Options{}).Violation; violation != nil {
