@@ -24,7 +24,25 @@ The last row is a defect of the aggregator. A dump of its goroutines showed this
 3. Steps of the core read the store with the aggregator's mutex held (`GetActiveLog`, `observeState`), so about one step ends per sync.
 4. The ledger's update waited among about 30 steps, so its overdue report was probably too old to count.
 
-No fix was tried. The first candidates are to publish the active log with the store's status, and to read a probe's state outside the mutex.
+`TestReadsOfTheCoreDoNotWaitForASyncOfTheReplay` is the expected failure. It blocks a sync of the replay, which holds the store's `stateMutex`, and neither read returns.
+
+### An attempt that was not kept
+
+Ticks change nothing that `stateMutex` guards. The attempt released it in `appender.commit` during the sync of a batch without a write, and published the new size after locking it again. Both reads of that test then returned.
+
+The table has one figure for each run of `TestWriteWithAWithheldValueIsNotSaved`, with a delay added to every sync of every node. Three or four runs shared two cores, without the race detector. Two epochs are 120 blocks.
+
+| Variant | 130 ms | 300 ms |
+| --- | --- | --- |
+| Unchanged | Verdict after 195 and 178 blocks | None within 150 s |
+| The mutex is released if no write was staged | After 244 | None within 150 s |
+| It is released if no write is committed | After 110 | None within 150 s |
+
+The first variant missed the pages whose write is staged and then truncated, as one with a withheld value is.
+
+**The reads are only one cause.** At 300 ms with the second variant, 336 steps waited for the mutexes of three aggregators. Each holder was a step of `AddCommitment` in a sync of the core's own database (`applyCoreWrites`), as in the unchanged build's dump. That step adopts the commitment's view, and a new view is stored with a sync.
+
+The change was dropped, because it gives no verdict at 300 ms, does not help a batch with a write, and alters the locking of every role's store on the evidence of one run. A fix also needs steps that share a sync, or a bound on the probes and commitment requests that wait for a step. Neither was tried.
 
 ## Other runs
 
