@@ -692,6 +692,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - Bug: [The simulator misses the successor of an empty log](bug-simulator-misses-the-successor-of-an-empty-log.md)
 - Bug: [Tests that fail on starved cores or a slow disk](bug-tests-on-starved-cores-and-slow-disks.md)
 - [The three open results of the full-size runs](open-results-of-the-full-size-runs.md)
+- [The final check of the fixes after the fourth release](final-check-of-the-fixes.md)
 - [What the fixes after the fourth release cost](cost-of-the-fixes-after-0.4.md)
 - [Independent checks of the fixes after the fourth release](checks-of-the-fixes-after-0.4.md)
 - [Checks of the tests that the connection fixes changed](checks-of-the-connection-fixes.md)
