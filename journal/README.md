@@ -200,6 +200,7 @@ One file for each design decision or bug, with the options, their numbers and th
 - [Where the time goes at Woodvale's full size](time-budget.md)
 - Bug: [Two lost ClientHellos silenced a victim for 10 to 30 s](bug-lost-hints-silence-a-victim.md)
 - Bug: [A slow aggregator sends every session to a quorum of validators](bug-overloaded-relay-reports-an-outage.md)
+- Bug: [A read under `wait` can time out while its status check waits for paused nodes](bug-read-outlasted-by-its-status-check.md)
 
 ## The ledger
 

@@ -21,6 +21,6 @@ With four validators whose answers took 700 ms to reach the servers and the aggr
 | At 1.3 s; 1.6 s | 2; 3 of 8 fail | None fails |
 | Under `wait`, just after all validators and two aggregators pause | 2 of 60 fail at 10 s | None of 60, and the slowest takes 9.1 s |
 
-**A wrong guess.** After the first two rows, the fix looked worth its cost, because such distances are rare. The third row is an ordinary fault, and `TestLongProofSucceedsOnceItsAttestationIsDelivered` found it by failing once. A faulty aggregator could give the old answer anyway.
+The first two rows are caused by the fix, and a faulty aggregator could give the old answer anyway, so it was undone. The third row looked decisive then, but [that read also fails without the fix](bug-read-outlasted-by-its-status-check.md), and 60 runs do not show a difference.
 
 **Test.** `TestRelayWithLateSignaturesReportsNoOutage` is the expected failure.

@@ -72,9 +72,11 @@ func TestLongProofSucceedsOnceItsAttestationIsDelivered(t *testing.T) {
 			}
 		}
 	}
-	signalNodes(syscall.SIGSTOP)
+	// The validators stop after the read, whose check of the status could otherwise outlast it (journal/bug-read-outlasted-by-its-status-check.md).
+	signalAggregators(nodes, 2, syscall.SIGSTOP)
 	defer signalNodes(syscall.SIGCONT)
 	d.runWithCode(exitNotCovered, "", "get demo/key --confirmation wait")
+	signalNodes(syscall.SIGSTOP)
 
 	prove := d.newCommand("attestation prove demo/key --output proof.json")
 	messages, err := prove.StderrPipe()

@@ -75,3 +75,31 @@ func TestProviderCannotSelectAQuorumThatLacksAFinalBlock(t *testing.T) {
 	}
 	testutil.ExpectFailure(t, failure)
 }
+
+// A paused member accepts connections, so it looks overloaded. Under the policy wait, the read returns only when the check has ended.
+func TestCheckEndsWithinACallWhileMembersAndValidatorsArePaused(t *testing.T) {
+	const callTimeout = 10 * time.Second
+	h := newHarness(t)
+	h.GetMemberLoad = func() MemberLoad { return MembersOverloaded }
+	start, check := h.now, h.Start(h.now)
+	var running []Request
+	for !check.IsFinished && h.now.Sub(start) < callTimeout {
+		running = slices.DeleteFunc(append(running, h.TakeEffects().Requests...), func(request Request) bool {
+			switch {
+			case request.Source == SourceProvider:
+				h.FinishRequest(h.now, request, ErrNotSigned)
+			case h.now.Sub(request.sentAt) >= request.Timeout:
+				h.FinishRequest(h.now, request, ErrBusy)
+			default:
+				return false
+			}
+			return true
+		})
+		h.advance(10 * time.Millisecond)
+	}
+	var failure error
+	if !check.IsFinished {
+		failure = fmt.Errorf("after %s, the check is still at source %d", callTimeout, check.latestSource)
+	}
+	testutil.ExpectFailure(t, failure)
+}
