@@ -8,6 +8,6 @@
 
 **A wrong guess.** [A change of the relay](bug-overloaded-relay-reports-an-outage.md) looked like the cause, because 2 of 60 reads failed with it and none without. The test failed again after that change was undone.
 
-**Why it stays.** Those turns keep 108,000 sessions from dialing a quorum of validators [in a withholding](outage-recovery.md), and a client cannot tell a pause from that overload. Returning before the check ends would let a provider hide a final conviction from a new session. The read fails closed, and only while more than f aggregators and the ledger are down at once.
+**Why it stays.** Those turns keep 108,000 sessions from dialing a quorum of validators [in a withholding](outage-recovery.md), and a client cannot tell a pause from that overload. Returning before the check ends would let a provider hide a final conviction from a new session. The read fails closed. It was seen with more than f aggregators and the ledger down at once, and an overload of both would look the same.
 
 **Tests.** `TestCheckEndsWithinACallWhileMembersAndValidatorsArePaused` is the expected failure. The test of the proof needs that read only to get an attestation that is not covered. It now pauses the validators after the read, and its proof starts with the same nodes paused as before.

@@ -27,4 +27,4 @@ An earlier prototype took any quorum of reports as the end of the doubt. That qu
 
 Seed 7008343 of a later 20,000 had a validator pause for 20 slots during a lead, while its clock was set back by 10. It signed before its core had taken the next reading, so it counted 10 slots, and a client accepted a status without a verdict that was 20 slots old.
 
-During a lead, the signer now applies the core's rule itself: a reading that skips a slot gives the maximum lag. `TestSignerFromBeforeAPauseDuringALeadSignsTheMaximumLag` shows it. A step back that equals the pause to within a slot is still invisible in the clock, and the lag is then understated by that step until the peers' blocks arrive.
+During a lead, the signer now applies the core's rule itself: a reading that skips a slot gives the maximum lag. `TestSignerFromBeforeAPauseDuringALeadSignsTheMaximumLag` shows it. A step back that equals the pause to within a slot is still invisible in the clock, and without a lead so is any shorter one. The lag is then understated by that step until the peers' blocks arrive.

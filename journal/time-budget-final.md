@@ -48,7 +48,7 @@ Three figures are the time by which half, 90% and all of the 40 load processes, 
 | From that of every node, after their start | **18; 23; over 35 s** | **27; over 34 s** | 12 s; 20 s | 12 s |
 | From the withholding | **16; 17;** 19 s | **24; 26; 42 s** | 12 s; 20 s | 10 s |
 
-The servers served again 6 and 10 s after their start. The load generator reported itself as the limit in the outage, so that row partly measures it.
+The convictions' p99 was 8.65 and 7.49 s. The servers served again 6 and 10 s after their start. The load generator reported itself as the limit in the outage, so that row partly measures it.
 
 | 100 cheats, 10 to 18 s into a withholding | Half; 90%; the last | Target |
 | --- | --- | --- |

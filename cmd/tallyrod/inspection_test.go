@@ -82,12 +82,16 @@ func TestLongProofSucceedsOnceItsAttestationIsDelivered(t *testing.T) {
 	messages, err := prove.StderrPipe()
 	d.expectNoError(err)
 	d.expectNoError(prove.Start())
+	isReported := false
 	for lines := bufio.NewScanner(messages); lines.Scan(); {
 		if t.Log(lines.Text()); strings.Contains(lines.Text(), client.ErrNotCovered.Error()) {
+			isReported = true
 			signalNodes(syscall.SIGCONT)
 		}
 	}
-	d.expectNoError(prove.Wait())
+	if d.expectNoError(prove.Wait()); !isReported {
+		t.Errorf("the command has succeeded without reporting %q", client.ErrNotCovered)
+	}
 }
 
 func TestLongWriteStatusNeedsAConfirmationByDefault(t *testing.T) {

@@ -159,7 +159,7 @@ func TestRelayWithLateSignaturesReportsNoOutage(t *testing.T) {
 	member := &testRelay{T: t, client: startStatusNode(t, genesis, Options{Dial: startValidators(t, genesis, faultDistant, len(genesis.Validators), new(atomic.Int64))})}
 	var response protocol.StatusResponse
 	var failure error
-	if err := member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), &response); err == nil && response.Fresh == nil {
+	if testutil.RequireNoError(t, member.call(protocol.RouteRelayStatus, new(protocol.StatusRequest), &response)); response.Fresh == nil {
 		failure = errors.New("the relay answers that the validators have signed no status, although all of them sign")
 	}
 	testutil.ExpectFailure(t, failure)
