@@ -24,3 +24,5 @@ A receipt implies a copy only on the write's origin and on some majority. By rea
 | `TestLongReplicaDownloadsOverASlowLink` | It expects the value in a page of that voter's history |
 
 `TestLargeValueNeverGoesThroughRaft` still checks that a read fetches a value which its replica never received.
+
+A later run of CI reported a data race in the relay's test set-up, which filled a map after it had started the servers that read it. It now starts them last.

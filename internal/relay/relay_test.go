@@ -69,12 +69,14 @@ func startRelay(t *testing.T, faults ...fault) *testRelay {
 		testutil.RequireNoError(t, err)
 		t.Cleanup(client.Close)
 		clients[server.Endpoint()], r.client = client, client
-		testutil.RunInBackground(t.Context(), t, server.Serve)
 	}
 	for index, validator := range r.genesis.Validators {
 		clients[validator] = clients[group[index%len(group)]]
 	}
 	r.relay = relay
+	for _, server := range servers { // Their handlers read clients, and a socket orders no memory access.
+		testutil.RunInBackground(t.Context(), t, server.Serve)
+	}
 	testutil.RunInBackground(t.Context(), t, relay.Run)
 	return r
 }
